@@ -1,13 +1,15 @@
-# A restore of all sites waited silently for a site without a backup (backup-6)
+# A restore of all sites waited for a site without a backup (backup-6)
 
 **Found by:** An independent tester (a model), backup and restore. No node became ready, and `retire-site` found no global leader.
 
 **Cause:** The first election of the global group needs every site, and retirement is a command of that group.
 
-**Decision:** The wait stays. A silent site can still have the old group, which two groups would then share voters with, or it can be
-about to start with the newest backup of the namespaces. Founding without it after a timeout risks a fork or a loss.
+**Rejected:** Founding without the site after a timeout. It can still have the old group, or be about to start with the newest backup of the
+namespaces. The first change therefore only logged the wait, and advised starting that site empty.
 
-**Change:** The waiting nodes log whom they wait for and what to do: start that site empty, on any machine, and retire it afterwards.
-The manual has that step. The finder's script, which never starts the third site, still fails.
+**Fix:** The operator knows. While the group is not founded, `retire-site` at a site with `--all-sites-lost` removes a silent site from the founders.
+Only the importer's list of voters counts, so the founders need no further agreement. A replacement of the site joins like an added one.
 
-**Test:** `RestoreFoundingTest.restoreWaitsForASiteWithoutABackupWhichIsThenRetired` follows the procedure.
+**Test:** `RestoreFoundingTest.restoreProceedsWithoutASiteThatIsRetired`.
+
+**Cost:** The retirement itself still needs 60 s of silence after the founding, so the command must be repeated.

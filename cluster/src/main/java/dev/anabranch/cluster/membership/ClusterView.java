@@ -45,6 +45,7 @@ final class ClusterView implements Topology {
   private final Map<GroupId, ReplicaStatus> replicaStatuses = new ConcurrentHashMap<>();
   private final Map<NodeId, Long> disconnectNanosByNode = new HashMap<>();
   private final Set<NodeId> contactNodes = new ConcurrentSkipListSet<>();
+  private final Set<String> abandonedSites = new ConcurrentSkipListSet<>();
   private volatile SiteState state;
   private volatile ImmutableMap<String, List<NodeId>> nodesBySite;
   private volatile List<NodeId> reportedLiveNodes;
@@ -149,6 +150,22 @@ final class ClusterView implements Topology {
     if (node.site().equals(localSite)) {
       contactNodes.add(node);
     }
+  }
+
+  /** Any thread can call this. See {@link GlobalFounding#abandonSite}. */
+  void recordAbandonedSite(String site) {
+    abandonedSites.add(site);
+  }
+
+  List<String> listAbandonedSites() {
+    return List.copyOf(abandonedSites);
+  }
+
+  /** Returns the founders of the global group, without those of abandoned sites. */
+  List<NodeId> listGlobalFounders() {
+    return WireNames.decodeNodes(state.getGlobalFoundersList()).stream()
+        .filter(node -> !abandonedSites.contains(node.site()))
+        .toList();
   }
 
   /** Returns the nodes of the local site that have announced or sought a leader at this node. */

@@ -30,7 +30,7 @@ final class FounderSurvey {
   private final EventLoop loop;
   private final Transport transport;
   private final ClusterView view;
-  private final List<NodeId> remoteFounders;
+
   private final BiPredicate<NodeId, DescribeSiteResponse> isFinal;
   private final Consumer<Map<NodeId, DescribeSiteResponse>> answerConsumer;
   private final Map<NodeId, DescribeSiteResponse> answers = new TreeMap<>();
@@ -49,10 +49,6 @@ final class FounderSurvey {
     this.view = view;
     this.isFinal = isFinal;
     this.answerConsumer = answerConsumer;
-    remoteFounders =
-        WireNames.decodeNodes(view.getState().getGlobalFoundersList()).stream()
-            .filter(node -> !node.site().equals(view.getLocalNode().site()))
-            .toList();
   }
 
   void pollFounders() {
@@ -61,15 +57,30 @@ final class FounderSurvey {
     }
     if (++pollCount % POLLS_PER_WARNING == 0) {
       LOG.warn(
-          "Waiting for {} to found the global metadata group. Every site must start once. Start a site that has no backup with empty data directories, on any machine; it can be stopped and retired when all nodes are ready",
+          "Waiting for {} to found the global metadata group. Start a site that has no backup with empty data directories. In a restore of all sites, `anabranch namespace retire-site` gives it up instead",
           listAwaitedNodes());
     }
-    remoteFounders.stream().filter(calledNodes::add).forEach(this::pollNode);
+    listRemoteFounders().stream().filter(calledNodes::add).forEach(this::pollNode);
+    finishIfAnswered();
     loop.schedule(POLL_INTERVAL, this::pollFounders);
   }
 
+  private List<NodeId> listRemoteFounders() {
+    return view.listGlobalFounders().stream()
+        .filter(node -> !node.site().equals(view.getLocalNode().site()))
+        .toList();
+  }
+
+  private void finishIfAnswered() {
+    if (listAwaitedNodes().isEmpty()
+        || answers.values().stream().anyMatch(answer -> answer.getState().getGlobalFounded())) {
+      isFinished = true;
+      answerConsumer.accept(answers);
+    }
+  }
+
   private List<NodeId> listAwaitedNodes() {
-    return remoteFounders.stream()
+    return listRemoteFounders().stream()
         .filter(node -> !answers.containsKey(node) || !isFinal.test(node, answers.get(node)))
         .toList();
   }
@@ -85,10 +96,8 @@ final class FounderSurvey {
             answers.remove(node);
           } else if (!isFinished) {
             answers.put(node, response);
-            isFinished = response.getState().getGlobalFounded() || listAwaitedNodes().isEmpty();
-            if (isFinished) {
-              answerConsumer.accept(answers);
-            }
+            response.getAbandonedSitesList().forEach(view::recordAbandonedSite);
+            finishIfAnswered();
           }
         });
   }

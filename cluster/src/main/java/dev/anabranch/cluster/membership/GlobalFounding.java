@@ -1,16 +1,22 @@
 package dev.anabranch.cluster.membership;
 
+import com.google.protobuf.Empty;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.membership.AbandonSiteRequest;
 import dev.anabranch.protocol.membership.DescribeSiteResponse;
 import dev.anabranch.protocol.membership.DirectoryBackup;
+import dev.anabranch.protocol.membership.NodeName;
 import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteState;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -22,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>The first of a group's founders imports a backup and wins the first election. Each site is
  * represented by its first global founder, and the one with the newest backup of the namespaces
  * moves to the front. Without any backup, the first site's does. So that these nodes agree, they
- * ask all other founders first; the first election needs all of them anyway.
+ * ask all other founders first; the first election needs all of them anyway. Only an operator can
+ * give up a silent site.
  *
  * <p>A representative with such a backup refuses to form if the group exists at another site. The
  * importer waits until each has formed, so none mistakes the new group for an old one.
@@ -30,6 +37,7 @@ import org.slf4j.LoggerFactory;
 record GlobalFounding(
     NodeRuntime runtime, Transport transport, ClusterView view, RestoreInfo localRestore) {
   private static final Logger LOG = LoggerFactory.getLogger(GlobalFounding.class);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final Comparator<DirectoryBackup> BACKUP_ORDER =
       Comparator.comparingLong(DirectoryBackup::getRevision)
           .thenComparingLong(DirectoryBackup::getCreateMillis);
@@ -50,6 +58,40 @@ record GlobalFounding(
             (_, _) -> true,
             answers -> findSurvivor(answers).ifPresentOrElse(this::refuseRestore, formation))
         .pollFounders();
+  }
+
+  /**
+   * Lets a restore of all sites found the group without {@code site}. It does nothing in any other
+   * state, or if a founder of {@code site} answers. Nothing is stored: the other founders' surveys
+   * spread the decision, and an operator can repeat it.
+   */
+  CompletableFuture<Void> abandonSite(String site) {
+    if (view.getState().getGlobalFounded()
+        || !view.getState().getRestore().hasDirectory()
+        || site.equals(view.getLocalNode().site())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<CompletableFuture<Boolean>> pings =
+        listFounders().stream()
+            .filter(node -> node.site().equals(site))
+            .map(
+                node ->
+                    transport
+                        .call(
+                            node, MembershipMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT)
+                        .handle((_, failure) -> failure == null))
+            .toList();
+    return Futures.collectAll(pings)
+        .thenAccept(
+            hasAnswered -> {
+              if (!hasAnswered.isEmpty() && !hasAnswered.contains(true)) {
+                LOG.warn("The restore proceeds without site {}, which an operator retires", site);
+                AbandonSiteRequest request = AbandonSiteRequest.newBuilder().setSite(site).build();
+                listFounders().stream()
+                    .filter(node -> !node.site().equals(site))
+                    .forEach(node -> transport.send(node, MembershipMethods.ABANDON_SITE, request));
+              }
+            });
   }
 
   /** Passes the founders, in the order with which this node must create the group. */
@@ -77,11 +119,16 @@ record GlobalFounding(
 
   private void handleAnswers(
       Map<NodeId, DescribeSiteResponse> answers, Consumer<List<NodeId>> founderConsumer) {
+
     if (findSurvivor(answers).isPresent()) {
       // With a backup, this node could import it into a group that has other rows.
       if (!localRestore.hasDirectory()) {
         founderConsumer.accept(listFounders());
       }
+      return;
+    }
+    if (view.listAbandonedSites().contains(view.getLocalNode().site())) {
+      LOG.warn("An operator has given up this site, so the namespaces are restored without it");
       return;
     }
     NodeId first = listFounders().getFirst();
@@ -131,10 +178,14 @@ record GlobalFounding(
   }
 
   private boolean isMultiSite() {
-    return listFounders().stream().map(NodeId::site).distinct().count() > 1;
+    return view.getState().getGlobalFoundersList().stream()
+            .map(NodeName::getSite)
+            .distinct()
+            .count()
+        > 1;
   }
 
   private List<NodeId> listFounders() {
-    return WireNames.decodeNodes(view.getState().getGlobalFoundersList());
+    return view.listGlobalFounders();
   }
 }

@@ -102,6 +102,9 @@ final class MemberAgent {
         (_, request) -> CompletableFuture.supplyAsync(() -> describeSite(request), loop));
     transport.subscribe(
         MembershipMethods.REQUEST_HEARTBEAT, (_, _) -> loop.execute(this::sendEarlyHeartbeat));
+    transport.subscribe(
+        MembershipMethods.ABANDON_SITE,
+        (_, request) -> view.recordAbandonedSite(request.getSite()));
     transport.addDisconnectListener(
         (peer, trafficClass) -> {
           if (trafficClass == TrafficClass.CONTROL) {
@@ -147,6 +150,10 @@ final class MemberAgent {
         && clock.getMonotonicNanos() - lastRemoteResponseNanos > DISCONNECTION_TIMEOUT.toNanos();
   }
 
+  GlobalFounding getGlobalFounding() {
+    return globalFounding;
+  }
+
   double getPeerCallsPerSecond() {
     return peerCallsPerSecond;
   }
@@ -165,6 +172,7 @@ final class MemberAgent {
     SiteState state = view.getState();
     return DescribeSiteResponse.newBuilder()
         .setFormed(formed)
+        .addAllAbandonedSites(view.listAbandonedSites())
         .setState(
             request.getIncludeState()
                 ? state

@@ -136,6 +136,11 @@ public final class Membership {
         ADMIN_TIMEOUT);
   }
 
+  /** Lets a restore of all sites that waits for the silent {@code site} proceed without it. */
+  public CompletableFuture<Void> abandonSite(String site) {
+    return agent.getGlobalFounding().abandonSite(site);
+  }
+
   /** Commits the state of {@code node}. Replicas then move in the background. */
   public CompletableFuture<SiteStatus> setMemberState(NodeId node, MemberState state) {
     SetMemberStateRequest request =

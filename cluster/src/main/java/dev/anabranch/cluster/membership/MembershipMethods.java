@@ -7,6 +7,7 @@ import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.transport.PeerMessageType;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.membership.AbandonSiteRequest;
 import dev.anabranch.protocol.membership.DescribeSiteRequest;
 import dev.anabranch.protocol.membership.DescribeSiteResponse;
 import dev.anabranch.protocol.membership.FindLeaderRequest;
@@ -29,6 +30,10 @@ final class MembershipMethods {
   /** Asks a node for an early heartbeat, whose response carries an urgent change. */
   static final PeerMessageType<Empty> REQUEST_HEARTBEAT =
       new PeerMessageType<>("membership.RequestHeartbeat", TrafficClass.CONTROL, Empty.parser());
+
+  static final PeerMessageType<AbandonSiteRequest> ABANDON_SITE =
+      new PeerMessageType<>(
+          "membership.AbandonSite", TrafficClass.CONTROL, AbandonSiteRequest.parser());
 
   static final PeerMethod<FindLeaderRequest, FindLeaderResponse> FIND_LEADER =
       createMethod("FindLeader", FindLeaderRequest.parser(), FindLeaderResponse.parser());

@@ -2,6 +2,7 @@ package dev.anabranch.server.admin;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Membership;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -18,27 +19,22 @@ import dev.anabranch.server.replication.ReplicationControl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Registers the admin service, and Temporal's calls for namespaces and clusters. */
 public final class AdminModule {
   private final Topology topology;
   private final String deploymentName;
-  private final Function<String, CompletableFuture<List<String>>> nodeWaits;
+  private final Membership membership;
   private final FailoverClient failoverClient;
   private final NamespaceOperations operations;
   private final NamespaceReporter reporter;
   private final ReconciliationCalls reconciliationCalls;
 
   public AdminModule(
-      NodeRuntime runtime,
-      GroupRouter router,
-      Topology topology,
-      Function<String, CompletableFuture<List<String>>> nodeWaits,
-      FailoverModule failover,
-      String deploymentName) {
-    this.topology = topology;
-    this.nodeWaits = nodeWaits;
+      NodeRuntime runtime, Membership membership, FailoverModule failover, String deploymentName) {
+    GroupRouter router = membership.getRouter();
+    this.topology = membership.getTopology();
+    this.membership = membership;
     this.deploymentName = deploymentName;
     failoverClient = failover.createFailoverClient();
     operations =
@@ -110,7 +106,10 @@ public final class AdminModule {
         (request, context) -> failoverClient.declareSitesLost(request, context::getReplyTime));
     api.register(
         AdminServiceGrpc.getRetireSiteMethod(),
-        (request, context) -> operations.retireSite(request.getSite(), context));
+        (request, context) ->
+            membership
+                .abandonSite(request.getSite())
+                .thenCompose(_ -> operations.retireSite(request.getSite(), context)));
   }
 
   /** A partition that is catching up can need a partition of another site that has no leader. */
@@ -120,7 +119,7 @@ public final class AdminModule {
     List<CompletableFuture<List<String>>> waits = new ArrayList<>();
     if (response.getUnavailablePartitionsCount() > 0
         || response.getRole() == SiteRole.SITE_ROLE_UNCONFIRMED) {
-      waits.add(nodeWaits.apply(localSite));
+      waits.add(membership.describeElectionWaits(localSite));
     }
     if (response.getRecoveringPartitionCount() > 0) {
       response.getNamespace().getSitesList().stream()
@@ -136,8 +135,8 @@ public final class AdminModule {
   }
 
   private CompletableFuture<List<String>> describeRemoteWaits(String site) {
-    return nodeWaits
-        .apply(site)
+    return membership
+        .describeElectionWaits(site)
         .thenApply(waits -> waits.stream().map(wait -> "At site " + site + ": " + wait).toList());
   }
 
@@ -147,8 +146,8 @@ public final class AdminModule {
     if (error.getCode() != Code.UNAVAILABLE) {
       throw error;
     }
-    return nodeWaits
-        .apply(topology.getLocalNode().site())
+    return membership
+        .describeElectionWaits(topology.getLocalNode().site())
         .thenApply(
             waits -> {
               throw waits.isEmpty()

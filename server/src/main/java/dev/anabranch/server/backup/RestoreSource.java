@@ -2,12 +2,12 @@ package dev.anabranch.server.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.WriteBatch;
-import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.backup.BackupManifest;
@@ -118,13 +118,15 @@ public final class RestoreSource implements InitialState {
     return header.revision;
   }
 
-  private static StateChunk markRestored(GroupId group, StateChunk lastChunk) {
+  private StateChunk markRestored(GroupId group, StateChunk lastChunk) {
     WriteBatch mark = new WriteBatch();
-    KeyBuilder key =
-        group.equals(GroupId.GLOBAL_METADATA)
-            ? MetadataTable.RESTORED.startKey()
-            : PartitionTable.RESTORED.startKey();
-    mark.put(key.build(), new byte[0]);
+    if (group.equals(GroupId.GLOBAL_METADATA)) {
+      mark.put(
+          MetadataTable.RESTORED.startKey().build(),
+          Longs.toByteArray(info.getDirectory().getCreateMillis()));
+    } else {
+      mark.put(PartitionTable.RESTORED.startKey().build(), new byte[0]);
+    }
     return lastChunk.toBuilder()
         .setWrites(lastChunk.getWrites().concat(mark.drainEncoded()))
         .build();

@@ -1,22 +1,26 @@
 package dev.anabranch.server.failover;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
+import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -32,6 +36,8 @@ import org.slf4j.LoggerFactory;
  *       and waits for a silent site that can have the only one.
  *   <li>After a restore no copy exists. The group skips as many revisions and failovers as the wall
  *       clock has milliseconds, because nothing else distinguishes two restores of one backup.
+ *   <li>The backup of a namespace's site can predate its join, so the sites that it has recently
+ *       moved away from hand over theirs.
  * </ul>
  */
 record DirectoryRecovery(FailoverContext context, LeaderSession session, DirectoryStore store) {
@@ -40,6 +46,9 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** Twice the time that the manual allows between the backups of one restore. */
+  private static final Duration MAX_BACKUP_SPREAD = Duration.ofHours(48);
 
   /** Completes on the session's loop with the store, whose changes have committed. */
   static CompletableFuture<DirectoryStore> loadStore(
@@ -58,7 +67,7 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
             reader ->
                 new StoredState(
                     hasRestartId && !Arrays.equals(reader.get(restartKey), restartId),
-                    reader.get(restoredKey) != null))
+                    Optional.ofNullable(reader.get(restoredKey)).map(Longs::fromByteArray)))
         .thenCompose(
             stored ->
                 readCopies(stored)
@@ -74,7 +83,7 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
                             session.put(restartKey, restartId);
                           }
                           if (stored.isRestored()) {
-                            skipLostHistory();
+                            skipLostHistory(stored.backupMillis().orElseThrow());
                             session.delete(restoredKey);
                           }
                           return store;
@@ -153,13 +162,18 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
     }
   }
 
-  private void skipLostHistory() {
+  private void skipLostHistory(long backupMillis) {
     long nowMillis = context.runtime().getClock().getWallClockMillis();
     DirectoryChange change = new DirectoryChange(store.getStaged(), nowMillis);
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       long version = Math.max(namespace.getFailoverVersion(), namespace.getFailoverVersionFloor());
       change.putNamespace(
-          namespace.toBuilder()
+          NamespaceSites.repeatRemoval(
+                  namespace,
+                  listRecentFormerSites(namespace, backupMillis),
+                  context.topology().getSites(),
+                  change.getRevision())
+              .toBuilder()
               .setFailoverVersionFloor(
                   FailoverVersions.getDeclaredVersion(
                       version, FailoverVersions.getSiteIndex(version), nowMillis)));
@@ -167,5 +181,27 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
     store.stageDelta(change.buildDelta());
   }
 
-  private record StoredState(boolean hasRestarted, boolean isRestored) {}
+  private List<String> listRecentFormerSites(NamespaceRecord namespace, long backupMillis) {
+    return namespace.getFailoversList().stream()
+        .filter(
+            failover ->
+                Timestamps.toMillis(failover.getEndTime())
+                    > backupMillis - MAX_BACKUP_SPREAD.toMillis())
+        .map(FailoverRecord::getSourceSite)
+        .filter(
+            site ->
+                !NamespaceSites.isMember(namespace, site)
+                    && !store.getStaged().getSite(site).getRetired())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * @param backupMillis present if the group has just been restored
+   */
+  private record StoredState(boolean hasRestarted, Optional<Long> backupMillis) {
+    boolean isRestored() {
+      return backupMillis.isPresent();
+    }
+  }
 }

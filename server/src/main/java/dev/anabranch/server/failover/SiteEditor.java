@@ -81,13 +81,26 @@ final class SiteEditor {
   /** See {@link RaiseVersionCommand}. */
   void raiseVersion(DirectoryChange change, RaiseVersionCommand command) {
     NamespaceRecord namespace = change.getBase().findById(command.getNamespaceId());
-    if (namespace != null
-        && !namespace.getDeleted()
-        && namespace.getFailoverVersion() < command.getStoredVersion()
-        && NamespaceSites.isOnlySite(namespace, namespace.getActiveSite())) {
+    if (namespace == null
+        || namespace.getDeleted()
+        || namespace.getFailoverVersion() >= command.getStoredVersion()) {
+      return;
+    }
+    if (NamespaceSites.isOnlySite(namespace, namespace.getActiveSite())) {
       int siteIndex = FailoverVersions.getSiteIndex(namespace.getFailoverVersion());
       long version = FailoverVersions.getNextVersion(command.getStoredVersion(), siteIndex);
       change.putNamespace(namespace.toBuilder().setFailoverVersion(version));
+    } else {
+      long floor = FailoverVersions.skipUnknownVersions(command.getStoredVersion());
+      change.putNamespace(
+          namespace.toBuilder()
+              .setFailoverVersionFloor(Math.max(floor, namespace.getFailoverVersionFloor())));
+      if (!namespace.hasPendingFailover()) {
+        startRenewal(
+            change,
+            namespace,
+            "a restored site has the later version " + command.getStoredVersion());
+      }
     }
   }
 

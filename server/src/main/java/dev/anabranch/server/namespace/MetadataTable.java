@@ -19,8 +19,8 @@ public enum MetadataTable {
    */
   COMPARED_RESTART(0x44),
   /**
-   * At most one empty row, in the global group only: it was restored, and has not skipped any
-   * revisions yet.
+   * At most one row, in the global group only: the time of the backup that it was restored from,
+   * until it has skipped revisions.
    */
   RESTORED(0x45),
   /**

@@ -163,14 +163,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void wireAdmin(NodeRuntime runtime, NodeConfig config) {
-    new AdminModule(
-            runtime,
-            membership.getRouter(),
-            membership.getTopology(),
-            membership::describeElectionWaits,
-            failover,
-            config.deployment())
-        .registerCalls(api);
+    new AdminModule(runtime, membership, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
   }
 

@@ -3,14 +3,18 @@ package dev.anabranch.server.replication;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.RaiseVersionCommand;
+import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.NamespaceSites;
+import dev.anabranch.server.namespace.SurvivorDeclarations;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Sends a {@link RaiseVersionCommand} while a namespace of one site has a log above its version.
- * The loss of the site's metadata leaves such a log, for example in a backup.
+ * Sends a {@link RaiseVersionCommand} while a namespace has a log above its version, which this
+ * site has written under a declaration that no longer exists. The loss of the site's metadata
+ * leaves such a log, for example in a backup.
  */
 final class VersionRaiser {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -31,7 +35,8 @@ final class VersionRaiser {
     if (namespace == null
         || latest == null
         || latest.getVersion() <= namespace.getFailoverVersion()
-        || !NamespaceSites.isOnlySite(namespace, session.getLocalSite())
+        || !(NamespaceSites.isOnlySite(namespace, session.getLocalSite())
+            || session.isLocalVersion(latest.getVersion()))
         || !pendingNamespaceIds.add(namespaceId)) {
       return;
     }
@@ -41,8 +46,18 @@ final class VersionRaiser {
                 RaiseVersionCommand.newBuilder()
                     .setNamespaceId(namespaceId)
                     .setStoredVersion(latest.getVersion()));
+    DirectoryClient client = session.context().directoryClient();
     session.continueWith(
-        session.context().directoryClient().sendCommand(command, CALL_TIMEOUT),
+        client
+            .readDeclaration(CALL_TIMEOUT)
+            .thenCompose(
+                declaration ->
+                    // The node can have the directory before it has the site's declaration.
+                    declaration.getFailoverVersion() >= latest.getVersion()
+                            && SurvivorDeclarations.isPending(
+                                client.getCachedDirectory(), declaration)
+                        ? CompletableFuture.completedFuture(client.getCachedDirectory())
+                        : client.sendCommand(command, CALL_TIMEOUT)),
         _ -> scheduleCheck(namespaceId),
         _ -> scheduleCheck(namespaceId));
   }

@@ -1,10 +1,14 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -96,6 +100,92 @@ class RestoreFoundingTest {
             RetireSiteRequest.newBuilder().setSite("west").build());
 
     assertWorkflowsAcceptSignals(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"east", "west"})
+  void restoreProceedsWithoutASiteThatIsRetired(String lostSiteName) throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    SimulatedSite central = scenario.getSite("central");
+    SimulatedSite lostSite = scenario.getSite(lostSiteName);
+    SimulatedSite otherSite = scenario.getSite(lostSiteName.equals("east") ? "west" : "east");
+    SimulatedBackup backup = createBackup(central);
+    scenario.loseAllSites();
+    backup.restoreSite(central, THREE_SITES, true);
+    otherSite.startNodes();
+    scenario.runFor(RESTORE_DURATION);
+
+    assertThat(tryRetireSite(central, lostSiteName)).isFalse();
+    scenario.runFor(RESTORE_DURATION.multipliedBy(3));
+    central
+        .getClient()
+        .call(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover("central", /* isForced= */ true));
+    assertThat(tryRetireSite(central, lostSiteName)).isTrue();
+
+    assertWorkflowsAcceptSignals(scenario);
+    lostSite.startNodes();
+    scenario.runFor(RESTORE_DURATION.multipliedBy(2));
+    assertThat(lostSite.getClient().describeNamespace().getLease().getGrantCount()).isEqualTo(9);
+    assertThat(lostSite.getClient().listRuns()).hasSameSizeAs(WORKFLOW_IDS);
+  }
+
+  @Test
+  void restoredSiteCanHaveALaterVersionThanTheNewestDirectory() throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite west = scenario.getSite("west");
+    west.isolate();
+    scenario.runFor(RESTORE_DURATION);
+    SimulatedBackup eastBackup = createBackup(east);
+    List.of(east, scenario.getSite("central")).forEach(SimulatedSite::killNodes);
+    for (int count = 0; count < 2; count++) {
+      west.getClient()
+          .call(
+              AdminServiceGrpc.getDeclareSitesLostMethod(),
+              DeclareSitesLostRequest.newBuilder()
+                  .addLostSites("east")
+                  .addLostSites("central")
+                  .setConfirmed(true)
+                  .build());
+      west.getClient().awaitActive();
+    }
+    west.getClient().startWorkflow("declared", new Step.AwaitSignal("arrived"));
+    SimulatedBackup westBackup = createBackup(west);
+
+    scenario.loseAllSites();
+    eastBackup.restoreSite(east, THREE_SITES, true);
+    westBackup.restoreSite(west, THREE_SITES, true);
+    scenario.healFaults();
+    scenario.runFor(RESTORE_DURATION.multipliedBy(2));
+
+    assertWorkflowsAcceptSignals(scenario);
+    assertThat(east.getClient().listRuns()).hasSize(WORKFLOW_IDS.size() + 1);
+  }
+
+  @Test
+  void namespaceThatMovedBetweenTheBackupsKeepsItsWorkflows() throws IOException {
+    Scenario scenario = Scenario.start(THREE_SITES);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite west = scenario.getSite("west");
+    changeSites(scenario, "east");
+    WORKFLOW_IDS.forEach(id -> east.getClient().startWorkflow(id, new Step.AwaitSignal("arrived")));
+    SimulatedBackup westBackup = createBackup(west);
+    changeSites(scenario, "east", "west");
+    west.getClient().failOverGracefully();
+    changeSites(scenario, "west");
+    SimulatedBackup eastBackup = createBackup(east);
+
+    scenario.loseAllSites();
+    eastBackup.restoreSite(east, THREE_SITES, true);
+    westBackup.restoreSite(west, THREE_SITES, true);
+    scenario.healFaults();
+    scenario.runFor(RESTORE_DURATION.multipliedBy(2));
+
+    assertWorkflowsAcceptSignals(scenario);
+    assertThat(west.getClient().describeNamespace().getNamespace().getSitesList())
+        .containsExactly("west");
   }
 
   @ParameterizedTest
@@ -216,6 +306,30 @@ class RestoreFoundingTest {
         RestoreSource.openBackup(backup.getFiles(), options.createConfig(node.getNodeId()), false));
   }
 
+  private static void changeSites(Scenario scenario, String... sites) {
+    ScenarioClient client = scenario.getSite("central").getClient();
+    client.call(
+        AdminServiceGrpc.getUpdateNamespaceMethod(),
+        UpdateNamespaceRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .addAllSites(List.of(sites))
+            .build());
+    scenario.waitUntil(
+        "the end of the site change",
+        () -> !client.describeNamespace().getNamespace().hasSiteChange());
+  }
+
+  private static boolean tryRetireSite(SimulatedSite site, String retiredSite) {
+    return catchThrowableOfType(
+            ApiException.class,
+            () ->
+                site.getClient()
+                    .callOnce(
+                        AdminServiceGrpc.getRetireSiteMethod(),
+                        RetireSiteRequest.newBuilder().setSite(retiredSite).build()))
+        == null;
+  }
+
   private static void awaitReadiness(Scenario scenario) {
     scenario.waitUntil(
         "readiness of all nodes",
@@ -224,7 +338,14 @@ class RestoreFoundingTest {
 
   private static void assertWorkflowsAcceptSignals(Scenario scenario) {
     String activeSite =
-        scenario.getSite("east").getClient().describeNamespace().getNamespace().getActiveSite();
+        scenario.getSites().stream()
+            .filter(site -> site.getNodes().getFirst().isReady())
+            .findFirst()
+            .orElseThrow()
+            .getClient()
+            .describeNamespace()
+            .getNamespace()
+            .getActiveSite();
     WORKFLOW_IDS.forEach(
         id -> scenario.getSite(activeSite).getClient().signalWorkflow(id, "departed"));
   }
