@@ -16,3 +16,12 @@
   pages, each with a cursor in the head. Before format version 3 the threshold is 64 MiB, because an earlier release ignores the cursor.
 - **Tests.** `rebuildCommitsTheIndexRowsOfManyRunsInPages`, also with a restart between the pages. 150 simulator seeds passed with a threshold of 1 byte.
 - **Cost.** Such a rebuild reads the run rows twice. Until it ends, lists show some of that workflow ID's runs as on the earlier branch.
+
+## Purges that fell behind
+
+- **Symptom.** Each deletion caused its own purge, and each purge read all run rows of the workflow ID: 30,147 rows for 100 deletions among 300 runs.
+  A workflow ID that ended runs faster than that scan took delayed the partition's other purges without a bound.
+- **Fix.** A purge serves all deletions that have settled, and removes their requests.
+- **Test.** `deletionsThatHaveSettledShareOnePurge`.
+- **Still open.** One purge still reads all run rows, paced and in bounded memory. `purgeReadsFewOfTheRetainedRuns` is expected to fail. The rows are keyed by run ID,
+  so nothing else finds the oldest run.

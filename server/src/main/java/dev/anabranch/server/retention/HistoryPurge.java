@@ -42,6 +42,7 @@ final class HistoryPurge {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final WorkflowKey key;
+  private final TransitionId requestId;
   private final Function<TransitionId, AcknowledgementState> settlements;
   private final TombstoneQueue tombstones;
   private TransitionId gcWatermarkId = TransitionIds.NONE;
@@ -55,27 +56,29 @@ final class HistoryPurge {
     SKIPPED
   }
 
+  /** {@code requestId} is the transition that made the purge necessary. */
   HistoryPurge(
       WorkflowStore store,
       WorkflowKey key,
+      TransitionId requestId,
       Function<TransitionId, AcknowledgementState> settlements,
       TombstoneQueue tombstones) {
     this.tombstones = tombstones;
     this.store = store;
     this.session = store.getSession();
     this.key = key;
+    this.requestId = requestId;
     this.settlements = settlements;
   }
 
-  /** {@code requestId} is the transition that made the purge necessary. */
-  CompletableFuture<Outcome> purgeHistory(TransitionId requestId) {
+  CompletableFuture<Outcome> purgeHistory() {
     return store
         .getPacer()
         .acquirePermit(START_COST)
-        .thenCompose(_ -> store.getCache().useEntry(key, entry -> planPurge(entry, requestId)));
+        .thenCompose(_ -> store.getCache().useEntry(key, this::planPurge));
   }
 
-  private CompletableFuture<Outcome> planPurge(WorkflowEntry entry, TransitionId requestId) {
+  private CompletableFuture<Outcome> planPurge(WorkflowEntry entry) {
     if (entry.getTree().isEmpty()) {
       return completedFuture(Outcome.FINISHED);
     }
@@ -87,6 +90,7 @@ final class HistoryPurge {
     if (failedPrecondition != null) {
       return completedFuture(failedPrecondition);
     }
+    settledId = findLastSettledId(entry.getTree().getWinningTipId());
     WorkflowSnapshot snapshot = entry.createSnapshot();
     PurgeCandidates candidates = new PurgeCandidates(snapshot, settledId);
     return entry
@@ -98,6 +102,26 @@ final class HistoryPurge {
         .thenApply(_ -> candidates.createPlan())
         .thenCompose(
             plan -> purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId())));
+  }
+
+  /**
+   * Returns the last ID up to {@code tipId} that is as settled as {@code settledId}. A purge reads
+   * all run rows, so it serves all the deletions that it can.
+   */
+  private TransitionId findLastSettledId(TransitionId tipId) {
+    AcknowledgementState requiredState = settlements.apply(settledId);
+    long lowSequence = settledId.getOriginSequence();
+    long highSequence = tipId.getOriginSequence();
+    while (lowSequence < highSequence) {
+      long sequence = (lowSequence + highSequence + 1) / 2;
+      TransitionId id = TransitionIds.createId(tipId.getFailoverVersion(), sequence);
+      if (settlements.apply(id).compareTo(requiredState) >= 0) {
+        lowSequence = sequence;
+      } else {
+        highSequence = sequence - 1;
+      }
+    }
+    return TransitionIds.createId(tipId.getFailoverVersion(), lowSequence);
   }
 
   /** A snapshot carries the late signals of purged history, so too many of them retain it. */
@@ -185,6 +209,10 @@ final class HistoryPurge {
       }
     }
     plan.obsoleteRuns().forEach(record -> session.delete(WorkflowRows.getRunKey(key, record)));
+    // The row of this purge's own request stays until its end.
+    plan.deletionIds().stream()
+        .filter(id -> TransitionIds.isAfter(id, requestId))
+        .forEach(id -> session.delete(PurgeQueue.getRowKey(key, id)));
     tombstones.addTombstone(key, boundaryId);
     store.getContext().getMetrics().purges().increment();
     Branch winner = entry.getTree().getWinningBranch();

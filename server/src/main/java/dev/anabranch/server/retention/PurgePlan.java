@@ -17,8 +17,11 @@ import java.util.Set;
  * What a purge frees: every transition of any branch before {@code boundaryId}, and {@code
  * obsoleteRuns}. The boundary is the first transition of the oldest run that remains, or the last
  * deletion if no run does. So a run's history is freed once all earlier runs are deleted too.
+ *
+ * @param deletionIds the deletions that need no further purge
  */
-record PurgePlan(TransitionId boundaryId, List<RunRecord> obsoleteRuns) {
+record PurgePlan(
+    TransitionId boundaryId, List<RunRecord> obsoleteRuns, List<TransitionId> deletionIds) {
 
   /** Only deletions up to {@code settledId}, a transition of the winning branch, count. */
   static PurgePlan createPlan(
@@ -46,7 +49,8 @@ record PurgePlan(TransitionId boundaryId, List<RunRecord> obsoleteRuns) {
                 record ->
                     deletedRunIds.contains(record.getRun().getRunId())
                         || TransitionIds.ORDER.compare(record.getTransitionId(), boundaryId) <= 0)
-            .toList());
+            .toList(),
+        deletions.stream().map(RunRecord::getTransitionId).toList());
   }
 
   private static TransitionId findBoundary(

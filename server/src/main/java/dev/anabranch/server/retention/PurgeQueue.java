@@ -1,5 +1,7 @@
 package dev.anabranch.server.retention;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -49,13 +51,25 @@ final class PurgeQueue implements RowSweep.RowHandler {
   public CompletableFuture<Boolean> processRow(String namespaceId, KeyParser fields) {
     TransitionId id = readId(fields);
     WorkflowKey key = new WorkflowKey(namespaceId, fields.readString());
+    byte[] rowKey = getRowKey(key, id);
+    // An earlier purge of the workflow can have served the request since the sweep read it.
+    return store
+        .getSession()
+        .read(reader -> reader.get(rowKey) != null)
+        .thenCompose(isPending -> isPending ? runPurge(key, id) : completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> runPurge(WorkflowKey key, TransitionId id) {
+    String namespaceId = key.namespaceId();
     return new HistoryPurge(
-            store, key, settled -> settlements.apply(namespaceId, settled), tombstones)
-        .purgeHistory(id)
+            store, key, id, settled -> settlements.apply(namespaceId, settled), tombstones)
+        .purgeHistory()
         .thenApply(
             outcome -> {
               if (outcome == HistoryPurge.Outcome.FINISHED) {
                 store.getSession().delete(getRowKey(key, id));
+              } else if (outcome == HistoryPurge.Outcome.SKIPPED) {
+                sweep.revisitRow(namespaceId, getRowKey(key, id));
               }
               return outcome != HistoryPurge.Outcome.RETRY;
             });
@@ -65,7 +79,7 @@ final class PurgeQueue implements RowSweep.RowHandler {
     return TransitionIds.createId(fields.readLong(), fields.readLong());
   }
 
-  private static byte[] getRowKey(WorkflowKey key, TransitionId id) {
+  static byte[] getRowKey(WorkflowKey key, TransitionId id) {
     return WorkflowRows.addId(PartitionTable.PURGE.startKey().addString(key.namespaceId()), id)
         .addString(key.workflowId())
         .build();

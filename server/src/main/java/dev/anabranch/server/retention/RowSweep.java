@@ -1,5 +1,6 @@
 package dev.anabranch.server.retention;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -9,6 +10,7 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RowSweep {
   private static final int PAGE_SIZE = 64;
   private static final byte[] EMPTY_VALUE = {};
+  private static final Duration REVISIT_DELAY = Duration.ofMinutes(10);
 
   private final WorkflowStore store;
   private final LeaderSession session;
@@ -47,6 +50,8 @@ final class RowSweep {
   private static final class Cursor {
     // Null if the namespace has no unprocessed row.
     byte @Nullable [] nextKey;
+    // The first row that the sweep has passed and will visit again.
+    byte @Nullable [] skippedKey;
     boolean hasScanned;
     boolean isSweeping;
 
@@ -82,6 +87,25 @@ final class RowSweep {
     session.put(key, value);
     getCursor(namespaceId).moveBackTo(key);
     pendingNamespaceIds.add(namespaceId);
+  }
+
+  /** Makes the sweep return to the row {@code key}, which it passes unprocessed, after a delay. */
+  void revisitRow(String namespaceId, byte[] key) {
+    Cursor cursor = getCursor(namespaceId);
+    if (cursor.skippedKey == null) {
+      session
+          .getLoop()
+          .schedule(
+              REVISIT_DELAY,
+              () -> {
+                cursor.moveBackTo(requireNonNull(cursor.skippedKey));
+                cursor.skippedKey = null;
+                pendingNamespaceIds.add(namespaceId);
+              });
+    }
+    if (cursor.skippedKey == null || Arrays.compareUnsigned(key, cursor.skippedKey) < 0) {
+      cursor.skippedKey = key;
+    }
   }
 
   /** Omits the namespaces that have never been swept, and those without an unprocessed row. */
@@ -150,8 +174,11 @@ final class RowSweep {
         failure -> {
           switch (Failures.reportFailure(table, failure).getCode()) {
             case UNAVAILABLE, RESOURCE_EXHAUSTED -> stopAt(cursor, key);
-            // One workflow must not block the rest. The next session tries its row again.
-            default -> processRows(namespaceId, keys, index + 1);
+            default -> {
+              // One workflow must not block the rest.
+              revisitRow(namespaceId, key);
+              processRows(namespaceId, keys, index + 1);
+            }
           }
         });
   }

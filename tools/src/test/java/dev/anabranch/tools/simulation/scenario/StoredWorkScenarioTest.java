@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work whose size the age of a workflow controls, and that each new leader would repeat. */
 final class StoredWorkScenarioTest extends MemoryFixture {
@@ -46,16 +47,42 @@ final class StoredWorkScenarioTest extends MemoryFixture {
     List<WorkflowExecution> runs = createRuns();
     List<Long> memoCounts = sampleMemosInRunScans();
 
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
-            requests.createDelete(runs.getFirst()));
+    deleteRun(runs.getFirst());
     scenario.waitUntil("the purge", () -> countRows(PartitionTable.RUN) == RUN_COUNT - 2);
 
     assertThat(memoCounts).isNotEmpty().allMatch(count -> count < 30);
     assertThat(east.getClient().getHistory(WORKFLOW_ID, runs.get(1).getRunId())).isNotEmpty();
     assertThat(east.getClient().listRuns()).hasSize(RUN_COUNT - 1);
     scenario.finish();
+  }
+
+  @Test
+  void deletionsThatHaveSettledShareOnePurge() {
+    List<WorkflowExecution> runs = createRuns();
+    east.holdReplication();
+    runs.subList(0, 100).forEach(this::deleteRun);
+    int[] scannedRowCount = countScannedRunRows();
+
+    scenario.healFaults();
+    scenario.waitUntil("the purges", () -> countRows(PartitionTable.PURGE) == 0);
+
+    assertThat(countRows(PartitionTable.RUN)).isEqualTo(RUN_COUNT - 101);
+    assertThat(scannedRowCount[0]).isLessThan(10 * RUN_COUNT);
+    scenario.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A purge reads the rows of all runs that the workflow ID retains",
+      withExceptions = AssertionError.class)
+  void purgeReadsFewOfTheRetainedRuns() {
+    List<WorkflowExecution> runs = createRuns();
+    int[] scannedRowCount = countScannedRunRows();
+
+    deleteRun(runs.getFirst());
+    scenario.waitUntil("the purge", () -> countRows(PartitionTable.RUN) == RUN_COUNT - 2);
+
+    assertThat(scannedRowCount[0]).isLessThan(RUN_COUNT / 10);
   }
 
   @Test
@@ -212,6 +239,19 @@ final class StoredWorkScenarioTest extends MemoryFixture {
     }
     scenario.awaitReplication();
     return runs;
+  }
+
+  private void deleteRun(WorkflowExecution run) {
+    east.getClient()
+        .call(WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(), requests.createDelete(run));
+  }
+
+  private int[] countScannedRunRows() {
+    int[] rowCount = {0};
+    eastDisk.setScanListener(
+        key ->
+            rowCount[0] += !isCounting && PartitionRows.isInTable(key, PartitionTable.RUN) ? 1 : 0);
+    return rowCount;
   }
 
   /** Returns the list that receives the number of new memos at every hundredth scanned run row. */
