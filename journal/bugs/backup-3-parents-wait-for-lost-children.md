@@ -22,4 +22,7 @@ Sending every recent message again was rejected: a target that had not been foun
 The three signal cases of `PendingChildCheckTest` fail without that record. It costs about 10 bytes per message, and the scan reads
 the history of each workflow that has sent a message since an hour before the lag began.
 
+**Two lost sites (j-6):** Another tester (a model) rebuilt two sites empty without a declaration, and parents waited again. The scan now also follows each
+failover whose source was lost, once a majority of the sites has been replaced or retired. The two cases of that name test it.
+
 **Not covered:** Messages that an earlier release removed, the mode of an orphan, and a sender whose history has been purged.

@@ -1,5 +1,7 @@
 package dev.anabranch.server.outbox;
 
+import com.google.common.collect.Range;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.replication.LogStatus;
@@ -13,7 +15,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Tells which confirmed transitions a restore of all sites or a declaration has lost, from the
+ * Tells which confirmed transitions a restore, a declaration or the loss of most sites has lost, from the
  * watermarks of this site's partitions. Immutable.
  */
 final class LostEffects {
@@ -25,14 +27,15 @@ final class LostEffects {
   private final long earliestMillis;
 
   /** Throws {@code UNAVAILABLE} while a partition can still catch up. */
-  LostEffects(long lossVersion, List<PartitionStatus> statuses) {
+  LostEffects(NamespaceRecord namespace, List<PartitionStatus> statuses) {
     if (!statuses.stream().allMatch(PartitionStatus::getWritable)) {
       throw new ApiException(Code.UNAVAILABLE, "A partition has not activated its version.");
     }
-    this.lossVersion = lossVersion;
+    lossVersion = LossVersions.getLatest(namespace);
+List<Long> versionsAfterLostSites = LossVersions.listAfterLostSites(namespace);
     watermarksByPartition = statuses.stream().map(LostEffects::listWatermarks).toList();
     earliestMillis =
-        statuses.stream().mapToLong(LostEffects::findEarliestLossMillis).min().orElseThrow()
+        statuses.stream().mapToLong(status -> findEarliestLossMillis(status, versionsAfterLostSites)).min().orElseThrow()
             - MAX_CLOCK_DIFFERENCE.toMillis();
   }
 
@@ -59,13 +62,13 @@ final class LostEffects {
   /**
    * A log can lack confirmed entries if a loss ends it, or if a later version started from more.
    */
-  private static long findEarliestLossMillis(PartitionStatus status) {
+  private static long findEarliestLossMillis(PartitionStatus status, List<Long> versionsAfterLostSites) {
     List<Watermark> watermarks = listWatermarks(status);
     long earliestMillis = Long.MAX_VALUE;
     Watermark previous = Watermark.getDefaultInstance();
     for (LogStatus log : status.getLogsList()) {
-      if (FailoverVersions.spansLoss(
-          previous.getFailoverVersion(), log.getWatermark().getFailoverVersion())) {
+      Range<Long> versions = Range.openClosed(previous.getFailoverVersion(), log.getWatermark().getFailoverVersion());
+if (FailoverVersions.spansLoss(versions.lowerEndpoint(), versions.upperEndpoint()) || versionsAfterLostSites.stream().anyMatch(versions::contains)) {
         earliestMillis = Math.min(earliestMillis, previous.getCompleteThroughMillis());
       }
       for (Watermark required : log.getActivation().getWatermarksList()) {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.outbox;
 
+import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -41,9 +42,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the lost messages between workflows, and the parents that wait for a child in vain, after a
- * restore of all sites or a declaration. Confined to the partition's loop.
+ * restore of all sites, a declaration or the loss of most sites. Confined to the partition's loop.
  *
- * <p>Both can lose confirmed history, and a standby's partitions replicate independently. So the
+ * <p>Each can lose confirmed history, and a standby's partitions replicate independently. So the
  * removal of a message from an outbox can survive its effect. The active site therefore scans the
  * namespace once, and repeats each such message, and the start of each child that will report no
  * result. It writes to no other workflow, because that would roll back a stranded tail.
@@ -102,13 +103,12 @@ final class PendingChildCheck implements GroupLeader {
   @Override
   public void close() {}
 
-  /** Returns a version that rises with each restore of the namespaces and each declaration. */
-  private long getLossVersion(String namespaceId) {
-    NamespaceRecord namespace = directory.findById(namespaceId);
-    return namespace == null || !namespace.getReplicated()
-        ? 0
-        : Math.max(namespace.getDeclaredVersion(), namespace.getFailoverVersionFloor());
-  }
+private long getLossVersion(String namespaceId) {
+NamespaceRecord namespace = directory.findById(namespaceId);
+long lossVersion = namespace == null ? 0 : LossVersions.getLatest(namespace);
+// Until the namespace has left the versions of the loss, their watermarks still advance.
+return namespace != null && namespace.getReplicated() && namespace.getFailoverVersion() >= lossVersion ? lossVersion : 0;
+}
 
   private void checkNextPage(String namespaceId) {
     long lossVersion = getLossVersion(namespaceId);
@@ -152,11 +152,12 @@ final class PendingChildCheck implements GroupLeader {
     if (loaded != null && loaded.getLossVersion() == lossVersion) {
       return completedFuture(loaded);
     }
-    return client
+    NamespaceRecord namespace = Objects.requireNonNull(directory.findById(namespaceId));
+return client
         .readStatuses(namespaceId)
         .thenApplyAsync(
             statuses -> {
-              LostEffects effects = new LostEffects(lossVersion, statuses);
+              LostEffects effects = new LostEffects(namespace, statuses);
               effectsByNamespace.put(namespaceId, effects);
               return effects;
             },
