@@ -272,7 +272,9 @@ final class MemberAgent {
           status.group().kind() == GroupKind.GLOBAL_METADATA
               && status.leader() != null
               && !status.recovering();
-      if (router.isLeader(status.group()) || followsGlobalLeader) {
+      // A leader on a blocked loop cannot resign. Without a report, its namespaces fail over.
+boolean isLeader = router.isLeader(status.group()) && !probe.isBlocked(replicaHost.getLoop(status.group()));
+if (isLeader || followsGlobalLeader) {
         request.addReports(
             GroupReport.newBuilder()
                 .setGroup(WireNames.encodeGroup(status.group()))

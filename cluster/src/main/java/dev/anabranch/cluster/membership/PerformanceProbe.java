@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.membership;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.Empty;
 import dev.anabranch.cluster.consensus.ReplicaHost;
@@ -38,7 +40,10 @@ final class PerformanceProbe {
   /** A new process is slow until its code is compiled, which needs the load. About 30 s. */
   private static final int WARM_UP_ROUND_COUNT = 170;
 
-  private record CallCount(long timeNanos, long count) {}
+  /** Longer than a lease, so that a pause of the whole process has other effects first. */
+private static final Duration BLOCKED_LOOP_TIMEOUT = Duration.ofSeconds(6);
+
+private record CallCount(long timeNanos, long count) {}
 
   private final NodeRuntime runtime;
   private final NodeClock clock;
@@ -52,7 +57,8 @@ final class PerformanceProbe {
   private final LatencyWindow syncs;
   private final Queue<CallCount> callCounts = EvictingQueue.create(LatencyWindow.SAMPLE_COUNT);
   private final AtomicInteger unansweredRoundCount = new AtomicInteger();
-  private long roundCount;
+  private final Map<EventLoop, Long> waitStartNanosByLoop = new ConcurrentHashMap<>();
+private long roundCount;
 
   PerformanceProbe(
       NodeRuntime runtime,
@@ -89,7 +95,13 @@ final class PerformanceProbe {
     return unansweredRoundCount.get() > MAX_UNANSWERED_ROUND_COUNT;
   }
 
-  NodePerformance getPerformance() {
+  /** Returns whether the data loop {@code loop} has run no sample for several seconds. A long queue still does. */
+boolean isBlocked(EventLoop loop) {
+long nowNanos = clock.getMonotonicNanos();
+return nowNanos - waitStartNanosByLoop.getOrDefault(loop, nowNanos) > BLOCKED_LOOP_TIMEOUT.toNanos();
+}
+
+NodePerformance getPerformance() {
     CallCount oldest = callCounts.element();
     double elapsedSeconds = Math.max(1, clock.getMonotonicNanos() - oldest.timeNanos()) / 1e9;
     return NodePerformance.newBuilder()
@@ -112,7 +124,10 @@ final class PerformanceProbe {
     schedulingDelays.addSample(clock.getMonotonicNanos() - dueNanos);
     syncs.addSample(replicaHost.getSyncLatency().toNanos());
     List<EventLoop> loops = runtime.getDataLoops();
-    loops.get(Math.floorMod(roundCount, loops.size())).execute(queueDelays.startSample());
+    EventLoop loop = loops.get(Math.floorMod(roundCount, loops.size()));
+Runnable endSample = queueDelays.startSample();
+waitStartNanosByLoop.putIfAbsent(loop, clock.getMonotonicNanos());
+loop.execute(() -> { waitStartNanosByLoop.remove(loop); endSample.run(); });
     pingPeers();
     scheduleRound();
   }

@@ -28,6 +28,7 @@ final class TaskQueue implements EventLoop {
   private final Runnable drainTask = this::runTasks;
   private boolean isDrainScheduled;
   private long blockedNanos;
+private boolean isHeld;
 
   TaskQueue(String name, VirtualProcess process, Scheduler scheduler, Duration maxDelay) {
     this.name = name;
@@ -73,14 +74,16 @@ final class TaskQueue implements EventLoop {
   }
 
   void scheduleDrain() {
-    if (!isDrainScheduled && !tasks.isEmpty() && process.canRunTasks()) {
+    if (!isDrainScheduled && !isHeld && !tasks.isEmpty() && process.canRunTasks()) {
       isDrainScheduled = true;
       scheduler.scheduleNanos(
           process.getRemainingThrottledNanos() + random.nextLong(maxDelayNanos), drainTask);
     }
   }
 
-  void discardTasks() {
+  void setHeld(boolean isHeld) { this.isHeld = isHeld; scheduleDrain(); }
+
+void discardTasks() {
     tasks.clear();
   }
 
@@ -93,7 +96,7 @@ final class TaskQueue implements EventLoop {
 
   private void runTasks() {
     scheduler.setCurrentQueue(this);
-    while (process.canRunTasks() && !tasks.isEmpty()) {
+    while (!isHeld && process.canRunTasks() && !tasks.isEmpty()) {
       process.runTask(tasks.remove());
       if (blockedNanos > 0 || random.nextInt(MEAN_TASKS_PER_EVENT) == 0) {
         break;

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.environment;
 
+import java.util.Collections;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -30,7 +31,7 @@ public final class VirtualProcess implements NodeRuntime {
   private final SplittableRandom random;
   private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   private final List<TaskQueue> queues = new ArrayList<>();
-  private final List<EventLoop> dataLoops = new ArrayList<>();
+  private final List<TaskQueue> dataLoops = new ArrayList<>();
   private final List<TaskQueue> backgroundThreads = new ArrayList<>();
   private final List<Runnable> terminationListeners = new ArrayList<>();
   private final TaskQueue controlLoop;
@@ -88,7 +89,10 @@ public final class VirtualProcess implements NodeRuntime {
     terminationListeners.add(listener);
   }
 
-  public boolean isAlive() {
+  /** Stops or resumes the data loops, as a task that does not end would. */
+public void setDataLoopsBlocked(boolean isBlocked) { dataLoops.forEach(loop -> loop.setHeld(isBlocked)); }
+
+public boolean isAlive() {
     return isAlive;
   }
 
@@ -109,7 +113,7 @@ public final class VirtualProcess implements NodeRuntime {
 
   @Override
   public List<EventLoop> getDataLoops() {
-    return dataLoops;
+    return Collections.unmodifiableList(dataLoops);
   }
 
   @Override
