@@ -273,8 +273,9 @@ final class MemberAgent {
               && status.leader() != null
               && !status.recovering();
       // A leader on a blocked loop cannot resign. Without a report, its namespaces fail over.
-boolean isLeader = router.isLeader(status.group()) && !probe.isBlocked(replicaHost.getLoop(status.group()));
-if (isLeader || followsGlobalLeader) {
+      boolean isLeader =
+          router.isLeader(status.group()) && !probe.isBlocked(replicaHost.getLoop(status.group()));
+      if (isLeader || followsGlobalLeader) {
         request.addReports(
             GroupReport.newBuilder()
                 .setGroup(WireNames.encodeGroup(status.group()))

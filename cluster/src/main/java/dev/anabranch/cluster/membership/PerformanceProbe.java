@@ -1,7 +1,5 @@
 package dev.anabranch.cluster.membership;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.Empty;
 import dev.anabranch.cluster.consensus.ReplicaHost;
@@ -15,8 +13,10 @@ import dev.anabranch.protocol.membership.NodePerformance;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -41,9 +41,9 @@ final class PerformanceProbe {
   private static final int WARM_UP_ROUND_COUNT = 170;
 
   /** Longer than a lease, so that a pause of the whole process has other effects first. */
-private static final Duration BLOCKED_LOOP_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration BLOCKED_LOOP_TIMEOUT = Duration.ofSeconds(6);
 
-private record CallCount(long timeNanos, long count) {}
+  private record CallCount(long timeNanos, long count) {}
 
   private final NodeRuntime runtime;
   private final NodeClock clock;
@@ -58,7 +58,7 @@ private record CallCount(long timeNanos, long count) {}
   private final Queue<CallCount> callCounts = EvictingQueue.create(LatencyWindow.SAMPLE_COUNT);
   private final AtomicInteger unansweredRoundCount = new AtomicInteger();
   private final Map<EventLoop, Long> waitStartNanosByLoop = new ConcurrentHashMap<>();
-private long roundCount;
+  private long roundCount;
 
   PerformanceProbe(
       NodeRuntime runtime,
@@ -95,13 +95,17 @@ private long roundCount;
     return unansweredRoundCount.get() > MAX_UNANSWERED_ROUND_COUNT;
   }
 
-  /** Returns whether the data loop {@code loop} has run no sample for several seconds. A long queue still does. */
-boolean isBlocked(EventLoop loop) {
-long nowNanos = clock.getMonotonicNanos();
-return nowNanos - waitStartNanosByLoop.getOrDefault(loop, nowNanos) > BLOCKED_LOOP_TIMEOUT.toNanos();
-}
+  /**
+   * Returns whether the data loop {@code loop} has run no sample for several seconds. A long queue
+   * still does.
+   */
+  boolean isBlocked(EventLoop loop) {
+    long nowNanos = clock.getMonotonicNanos();
+    return nowNanos - waitStartNanosByLoop.getOrDefault(loop, nowNanos)
+        > BLOCKED_LOOP_TIMEOUT.toNanos();
+  }
 
-NodePerformance getPerformance() {
+  NodePerformance getPerformance() {
     CallCount oldest = callCounts.element();
     double elapsedSeconds = Math.max(1, clock.getMonotonicNanos() - oldest.timeNanos()) / 1e9;
     return NodePerformance.newBuilder()
@@ -125,9 +129,13 @@ NodePerformance getPerformance() {
     syncs.addSample(replicaHost.getSyncLatency().toNanos());
     List<EventLoop> loops = runtime.getDataLoops();
     EventLoop loop = loops.get(Math.floorMod(roundCount, loops.size()));
-Runnable endSample = queueDelays.startSample();
-waitStartNanosByLoop.putIfAbsent(loop, clock.getMonotonicNanos());
-loop.execute(() -> { waitStartNanosByLoop.remove(loop); endSample.run(); });
+    Runnable endSample = queueDelays.startSample();
+    waitStartNanosByLoop.putIfAbsent(loop, clock.getMonotonicNanos());
+    loop.execute(
+        () -> {
+          waitStartNanosByLoop.remove(loop);
+          endSample.run();
+        });
     pingPeers();
     scheduleRound();
   }

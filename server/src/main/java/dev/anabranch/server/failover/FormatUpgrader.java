@@ -1,12 +1,14 @@
 package dev.anabranch.server.failover;
 
 import com.google.protobuf.Empty;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transport.FormatRange;
 import java.time.Duration;
@@ -47,6 +49,25 @@ final class FormatUpgrader {
             .setMaxVersion(maxFormatVersion)
             .build();
     transport.register(GET_FORMAT_RANGE, (_, _) -> CompletableFuture.completedFuture(range));
+  }
+
+  /** Completes with whether a node of {@code site} answers that it has format version 1. */
+  static CompletableFuture<Boolean> isAtVersion1(FailoverContext context, String site) {
+    return Futures.collectAll(
+            context.topology().getNodes(site).stream()
+                .map(
+                    node ->
+                        context
+                            .transport()
+                            .call(node, GET_FORMAT_RANGE, Empty.getDefaultInstance(), POLL_INTERVAL)
+                            .handle(
+                                (range, failure) ->
+                                    failure == null
+                                        ? range.getMaxVersion() == FormatVersions.VERSION_1
+                                        : ApiException.fromFailure(failure).getCode()
+                                            == Code.UNIMPLEMENTED))
+                .toList())
+        .thenApply(answers -> answers.contains(true));
   }
 
   /** Only the answers of one round count, because a node can be replaced between rounds. */

@@ -2,27 +2,51 @@ package dev.anabranch.server.outbox;
 
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.namespace.FailoverRecord;
-import java.util.List;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import java.time.Duration;
+import java.util.List;
+
 /** The failover versions of a namespace whose activation can have lacked confirmed history. */
 final class LossVersions {
-/** A scan that a later loss has interrupted is assumed to have ended after this time. */
-private static final Duration MAX_SCAN_DURATION = Duration.ofDays(7);
+  /** A scan that a later loss has interrupted is assumed to have ended after this time. */
+  private static final Duration MAX_SCAN_DURATION = Duration.ofDays(7);
 
-private LossVersions() {}
+  private LossVersions() {}
 
-/** Returns a version that rises with each possible loss, or 0. Only earlier versions can have lost entries. */
-static long getLatest(NamespaceRecord namespace) {
-return listAfterLostSites(namespace).stream().reduce(Math.max(namespace.getDeclaredVersion(), namespace.getFailoverVersionFloor()), Math::max);
-}
+  /**
+   * Returns a version that rises with each possible loss, or 0. Only earlier versions can have lost
+   * entries.
+   */
+  static long getLatest(NamespaceRecord namespace) {
+    return listAfterLostSites(namespace).stream()
+        .reduce(
+            Math.max(namespace.getDeclaredVersion(), namespace.getFailoverVersionFloor()),
+            Math::max);
+  }
 
-/** Returns the recent versions that follow one of a lost site, if a majority of the sites has ever been lost. */
-static List<Long> listAfterLostSites(NamespaceRecord namespace) {
-long lostSiteCount = namespace.getRetiredSitesCount() + namespace.getSitesList().stream().filter(namespace::containsReplacementIncarnations).count();
-List<FailoverRecord> failovers = namespace.getFailoversList().stream().filter(failover -> failover.getSourceLost() && failover.getTargetVersion() > 0).toList();
-if (failovers.isEmpty() || 2 * lostSiteCount <= namespace.getSitesCount() + namespace.getRetiredSitesCount()) { return List.of(); }
-long earliestMillis = Timestamps.toMillis(failovers.getLast().getEndTime()) - MAX_SCAN_DURATION.toMillis();
-return failovers.stream().filter(failover -> Timestamps.toMillis(failover.getEndTime()) >= earliestMillis).map(FailoverRecord::getTargetVersion).toList();
-}
+  /**
+   * Returns the recent versions that follow one of a lost site, if a majority of the sites has ever
+   * been lost.
+   */
+  static List<Long> listAfterLostSites(NamespaceRecord namespace) {
+    long lostSiteCount =
+        namespace.getRetiredSitesCount()
+            + namespace.getSitesList().stream()
+                .filter(namespace::containsReplacementIncarnations)
+                .count();
+    List<FailoverRecord> failovers =
+        namespace.getFailoversList().stream()
+            .filter(failover -> failover.getSourceLost() && failover.getTargetVersion() > 0)
+            .toList();
+    if (failovers.isEmpty()
+        || 2 * lostSiteCount <= namespace.getSitesCount() + namespace.getRetiredSitesCount()) {
+      return List.of();
+    }
+    long earliestMillis =
+        Timestamps.toMillis(failovers.getLast().getEndTime()) - MAX_SCAN_DURATION.toMillis();
+    return failovers.stream()
+        .filter(failover -> Timestamps.toMillis(failover.getEndTime()) >= earliestMillis)
+        .map(FailoverRecord::getTargetVersion)
+        .toList();
+  }
 }

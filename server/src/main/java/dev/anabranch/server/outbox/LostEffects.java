@@ -1,9 +1,9 @@
 package dev.anabranch.server.outbox;
 
 import com.google.common.collect.Range;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.Watermark;
@@ -15,8 +15,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Tells which confirmed transitions a restore, a declaration or the loss of most sites has lost, from the
- * watermarks of this site's partitions. Immutable.
+ * Tells which confirmed transitions a restore, a declaration or the loss of most sites has lost,
+ * from the watermarks of this site's partitions. Immutable.
  */
 final class LostEffects {
   /** How far the wall clocks of two nodes of one site can differ without hiding a lost message. */
@@ -32,10 +32,13 @@ final class LostEffects {
       throw new ApiException(Code.UNAVAILABLE, "A partition has not activated its version.");
     }
     lossVersion = LossVersions.getLatest(namespace);
-List<Long> versionsAfterLostSites = LossVersions.listAfterLostSites(namespace);
+    List<Long> versionsAfterLostSites = LossVersions.listAfterLostSites(namespace);
     watermarksByPartition = statuses.stream().map(LostEffects::listWatermarks).toList();
     earliestMillis =
-        statuses.stream().mapToLong(status -> findEarliestLossMillis(status, versionsAfterLostSites)).min().orElseThrow()
+        statuses.stream()
+                .mapToLong(status -> findEarliestLossMillis(status, versionsAfterLostSites))
+                .min()
+                .orElseThrow()
             - MAX_CLOCK_DIFFERENCE.toMillis();
   }
 
@@ -62,13 +65,16 @@ List<Long> versionsAfterLostSites = LossVersions.listAfterLostSites(namespace);
   /**
    * A log can lack confirmed entries if a loss ends it, or if a later version started from more.
    */
-  private static long findEarliestLossMillis(PartitionStatus status, List<Long> versionsAfterLostSites) {
+  private static long findEarliestLossMillis(
+      PartitionStatus status, List<Long> versionsAfterLostSites) {
     List<Watermark> watermarks = listWatermarks(status);
     long earliestMillis = Long.MAX_VALUE;
     Watermark previous = Watermark.getDefaultInstance();
     for (LogStatus log : status.getLogsList()) {
-      Range<Long> versions = Range.openClosed(previous.getFailoverVersion(), log.getWatermark().getFailoverVersion());
-if (FailoverVersions.spansLoss(versions.lowerEndpoint(), versions.upperEndpoint()) || versionsAfterLostSites.stream().anyMatch(versions::contains)) {
+      Range<Long> versions =
+          Range.openClosed(previous.getFailoverVersion(), log.getWatermark().getFailoverVersion());
+      if (FailoverVersions.spansLoss(versions.lowerEndpoint(), versions.upperEndpoint())
+          || versionsAfterLostSites.stream().anyMatch(versions::contains)) {
         earliestMillis = Math.min(earliestMillis, previous.getCompleteThroughMillis());
       }
       for (Watermark required : log.getActivation().getWatermarksList()) {

@@ -1,6 +1,5 @@
 package dev.anabranch.server.outbox;
 
-import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -34,6 +33,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -103,12 +103,16 @@ final class PendingChildCheck implements GroupLeader {
   @Override
   public void close() {}
 
-private long getLossVersion(String namespaceId) {
-NamespaceRecord namespace = directory.findById(namespaceId);
-long lossVersion = namespace == null ? 0 : LossVersions.getLatest(namespace);
-// Until the namespace has left the versions of the loss, their watermarks still advance.
-return namespace != null && namespace.getReplicated() && namespace.getFailoverVersion() >= lossVersion ? lossVersion : 0;
-}
+  private long getLossVersion(String namespaceId) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    long lossVersion = namespace == null ? 0 : LossVersions.getLatest(namespace);
+    // Until the namespace has left the versions of the loss, their watermarks still advance.
+    return namespace != null
+            && namespace.getReplicated()
+            && namespace.getFailoverVersion() >= lossVersion
+        ? lossVersion
+        : 0;
+  }
 
   private void checkNextPage(String namespaceId) {
     long lossVersion = getLossVersion(namespaceId);
@@ -153,7 +157,7 @@ return namespace != null && namespace.getReplicated() && namespace.getFailoverVe
       return completedFuture(loaded);
     }
     NamespaceRecord namespace = Objects.requireNonNull(directory.findById(namespaceId));
-return client
+    return client
         .readStatuses(namespaceId)
         .thenApplyAsync(
             statuses -> {

@@ -7,6 +7,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
 import dev.anabranch.protocol.replication.AcceptanceBound;
 import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.NamespaceSites;
@@ -27,6 +28,7 @@ import java.util.function.ToLongFunction;
 final class ActivationQuorum {
   private final ReplicationSession session;
   private final OriginLogs logs;
+  private final PeerSites peers;
   private final VersionFences fences;
   private final SegmentFetcher fetcher;
   private final NamespaceRecord namespace;
@@ -36,11 +38,13 @@ final class ActivationQuorum {
   ActivationQuorum(
       ReplicationSession session,
       OriginLogs logs,
+      PeerSites peers,
       VersionFences fences,
       SegmentFetcher fetcher,
       NamespaceRecord namespace) {
     this.session = session;
     this.logs = logs;
+    this.peers = peers;
     this.fences = fences;
     this.fetcher = fetcher;
     this.namespace = namespace;
@@ -60,13 +64,23 @@ final class ActivationQuorum {
         fences.requestFence(site, namespace),
         recordResponse,
         error -> {
-          // During an upgrade, a site of format version 1 cannot fence and must not block
-          // failovers.
+          // During an upgrade, a site of format version 1 cannot fence, but reports what it has.
           if (error.getCode() == Code.UNIMPLEMENTED
               && session.context().directory().getFormatVersion() == FormatVersions.VERSION_1) {
-            recordResponse.accept(VersionFenceResponse.getDefaultInstance());
+            session.continueWith(
+                peers.getPeer(site).requestMissingEntries(namespace.getId()),
+                exchange -> recordResponse.accept(toFenceResponse(exchange)),
+                _ -> {});
           }
         });
+  }
+
+  private VersionFenceResponse toFenceResponse(SiteWatermarks exchange) {
+    VersionFenceResponse.Builder response = VersionFenceResponse.newBuilder();
+    Watermarks.getNamespace(exchange, namespace.getId())
+        .getWatermarksList()
+        .forEach(position -> response.addLogsBuilder().setWatermark(position));
+    return response.build();
   }
 
   boolean isReached() {

@@ -28,7 +28,7 @@ final class TaskQueue implements EventLoop {
   private final Runnable drainTask = this::runTasks;
   private boolean isDrainScheduled;
   private long blockedNanos;
-private boolean isHeld;
+  private boolean isHeld;
 
   TaskQueue(String name, VirtualProcess process, Scheduler scheduler, Duration maxDelay) {
     this.name = name;
@@ -81,9 +81,12 @@ private boolean isHeld;
     }
   }
 
-  void setHeld(boolean isHeld) { this.isHeld = isHeld; scheduleDrain(); }
+  void setHeld(boolean isHeld) {
+    this.isHeld = isHeld;
+    scheduleDrain();
+  }
 
-void discardTasks() {
+  void discardTasks() {
     tasks.clear();
   }
 

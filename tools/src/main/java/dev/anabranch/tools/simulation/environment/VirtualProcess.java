@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.environment;
 
-import java.util.Collections;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -12,6 +11,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -90,9 +90,11 @@ public final class VirtualProcess implements NodeRuntime {
   }
 
   /** Stops or resumes the data loops, as a task that does not end would. */
-public void setDataLoopsBlocked(boolean isBlocked) { dataLoops.forEach(loop -> loop.setHeld(isBlocked)); }
+  public void setDataLoopsBlocked(boolean isBlocked) {
+    dataLoops.forEach(loop -> loop.setHeld(isBlocked));
+  }
 
-public boolean isAlive() {
+  public boolean isAlive() {
     return isAlive;
   }
 

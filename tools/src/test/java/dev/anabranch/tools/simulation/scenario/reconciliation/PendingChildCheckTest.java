@@ -75,32 +75,32 @@ class PendingChildCheckTest extends ThreeSiteFixture {
   }
 
   @Test
-void signalsArriveOnceAfterTwoSitesLoseTheirDisks() {
-sendSignalsWhileAPartitionLags();
+  void signalsArriveOnceAfterTwoSitesLoseTheirDisks() {
+    sendSignalsWhileAPartitionLags();
 
-assertSignalsArriveOnce(wipeOtherSites());
-}
+    assertSignalsArriveOnce(wipeOtherSites());
+  }
 
-@Test
-void parentsFinishAfterTwoSitesLoseTheirDisks() {
-runChildrenWhileAPartitionLags(/* losesResults= */ false);
+  @Test
+  void parentsFinishAfterTwoSitesLoseTheirDisks() {
+    runChildrenWhileAPartitionLags(/* losesResults= */ false);
 
-assertParentsFinish(wipeOtherSites());
-}
+    assertParentsFinish(wipeOtherSites());
+  }
 
-/** Returns the active site. */
-private SimulatedSite wipeOtherSites() {
-scenario.expectLossOfUnsavedHistory();
-for (SimulatedSite site : List.of(east, central)) {
-site.cutPower();
-site.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
-}
-scenario.healFaults();
-scenario.runFor(Duration.ofSeconds(30));
-return scenario.getSite(west.getClient().describeNamespace().getNamespace().getActiveSite());
-}
+  /** Returns the active site. */
+  private SimulatedSite wipeOtherSites() {
+    scenario.expectLossOfUnsavedHistory();
+    for (SimulatedSite site : List.of(east, central)) {
+      site.cutPower();
+      site.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    }
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+    return scenario.getSite(west.getClient().describeNamespace().getNamespace().getActiveSite());
+  }
 
-private void sendSignalsWhileAPartitionLags() {
+  private void sendSignalsWhileAPartitionLags() {
     scenario.expectLossOfConfirmedHistory();
     east.startWorker();
     PARENT_IDS.forEach(id -> east.getClient().startWorkflow("receiver-of-" + id, AWAIT_RELEASE));

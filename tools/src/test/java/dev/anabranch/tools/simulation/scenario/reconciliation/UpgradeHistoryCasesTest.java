@@ -1,11 +1,13 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -19,6 +21,7 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -52,6 +55,36 @@ class UpgradeHistoryCasesTest extends ThreeSiteFixture {
     hold.heal();
     scenario.runFor(Duration.ofSeconds(3));
     assertThat(startStickyTask(west).getHistory().getEvents(0).getEventId()).isGreaterThan(1);
+  }
+
+  @Test
+  void failoverToASiteWithoutFencesWaitsUntilItHasTheConfirmedHistory() {
+    startReplicated(AWAIT_RELEASE);
+    List<NetworkFault> holds = List.of(holdReplication(east, west), holdReplication(central, west));
+    String confirmed = sendSignal(east, "confirmed");
+    scenario.awaitReplication(List.of("east", "central"));
+
+    east.killNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+    catchThrowable(
+        () ->
+            central
+                .getClient()
+                .callOnce(
+                    AdminServiceGrpc.getFailoverNamespaceMethod(),
+                    scenario.getRequests().createFailover("west", /* isForced= */ true)));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(
+            west.getClient()
+                .describeNamespace()
+                .getNamespace()
+                .getPendingFailover()
+                .getTargetSite())
+        .isEqualTo("west");
+    holds.forEach(NetworkFault::heal);
+    west.getClient().awaitActive();
+    assertThat(getSignals(west)).containsExactly(confirmed);
   }
 
   @Test
