@@ -13,3 +13,8 @@ workflow ID and repeat the command.
 `LateSignalRetentionTest` follows the remedy.
 
 **Cost:** None.
+
+**Why the refusal is right.** Case (c) of the script deletes the only run, and expects `deliver-signal` to deliver all the same. A plain signal
+names no workflow type, task queue or input, so it cannot start a run. The only other recipient is the deleted run. A reset of it would
+return data that a user has deleted, and run its code again, and would work only until the purge has freed the rows. The signal stays
+listed with its payload, and the same command delivers it once the workflow ID has a run. The find itself accepts "a documented way to deliver it".

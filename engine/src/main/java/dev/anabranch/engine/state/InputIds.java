@@ -11,7 +11,7 @@ public final class InputIds {
   private static final String MESSAGE_PREFIX = "message/";
   private static final String CANCEL_PREFIX = "cancel/";
   private static final String TERMINATION_PREFIX = "terminate/";
-  private static final String UPDATE_PREFIX = "update/";
+  public static final String UPDATE_PREFIX = "update/";
   private static final String OVERRIDE_PREFIX = "override/";
   private static final String SCHEDULE_EDIT_PREFIX = "schedule/";
   private static final String BATCH_STOP_PREFIX = "batch-stop/";

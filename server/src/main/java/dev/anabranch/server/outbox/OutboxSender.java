@@ -12,6 +12,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
+import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WriteGate;
@@ -221,20 +222,32 @@ final class OutboxSender {
     if (!response.hasUnreplicatedId()) {
       return confirmMessage(message, response);
     }
-    CompletableFuture<Void> replyRecorded =
-        message.getInitiatedEventId() == 0
-            ? completedFuture(null)
-            : updateSender(decision -> Outbox.recordReply(decision, message, response.getReply()));
-    return replyRecorded
-        .thenCompose(
-            _ ->
-                retryCall(
-                    message,
-                    () ->
-                        client.awaitReplication(
-                            key.namespaceId(), message, response.getUnreplicatedId()),
-                    RETRY_BACKOFF.minDelay()))
+    // Each attempt decides again, so that the detachment of the only standby releases the reply.
+
+    return retryCall(
+            message,
+            () ->
+                recordUnconfirmedReply(message, response.getReply())
+                    .thenCompose(
+                        _ ->
+                            client.awaitReplication(
+                                key.namespaceId(), message, response.getUnreplicatedId())),
+            RETRY_BACKOFF.minDelay())
         .thenCompose(_ -> confirmMessage(message, response));
+  }
+
+  /**
+   * A message whose effect rolls back is delivered again. A cancellation without a run ID can then
+   * reach a later chain, so its sender must not have been told that it is done.
+   */
+  private CompletableFuture<Void> recordUnconfirmedReply(
+      WorkflowMessage message, MessageReply reply) {
+    boolean cancelsAnyChain =
+        message.getRequestEvent().hasWorkflowExecutionCancelRequestedEventAttributes()
+            && message.getTarget().getRunId().isEmpty();
+    return message.getInitiatedEventId() == 0 || (cancelsAnyChain && requiresConfirmation(message))
+        ? completedFuture(null)
+        : updateSender(decision -> Outbox.recordReply(decision, message, reply));
   }
 
   private CompletableFuture<Void> confirmMessage(

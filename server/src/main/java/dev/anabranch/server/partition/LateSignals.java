@@ -132,13 +132,22 @@ public final class LateSignals {
     return readDisposition(rows, input) == InputDisposition.INPUT_DISPOSITION_LATE;
   }
 
-  /** Returns the disposition of the winning branch's last record of {@code input}, if any. */
+  /**
+   * Returns the disposition of the winning branch's last record of {@code input}, if any. A dropped
+   * update whose retry was accepted counts as delivered.
+   */
   public static @Nullable InputDisposition readDisposition(WorkflowRows rows, WorkflowInput input) {
+    Branch winner = rows.readTree().getWinningBranch();
     InputOccurrence occurrence =
         InputLookup.selectOccurrence(
-            rows.readInputOccurrences(input.getReceipt().getInputId()),
-            rows.readTree().getWinningBranch());
-    return occurrence == null ? null : occurrence.getDisposition();
+            rows.readInputOccurrences(input.getReceipt().getInputId()), winner);
+    if (occurrence == null) {
+      return null;
+    }
+    return occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
+            && RetriedUpdates.hasAcceptedRetry(rows, winner, input)
+        ? InputDisposition.INPUT_DISPOSITION_DELIVERED
+        : occurrence.getDisposition();
   }
 
   /**

@@ -25,8 +25,10 @@ import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PendingInputs;
+import dev.anabranch.server.partition.RetriedUpdates;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
@@ -95,7 +97,14 @@ final class RollbackReport {
       InputOccurrence occurrence =
           InputLookup.selectOccurrence(rows.readInputOccurrences(input.getInputId()), winner);
       if (occurrence != null) {
-        input.setOutcome(getInputOutcome(input.getInputId(), occurrence));
+        InputOutcome outcome = getInputOutcome(input.getInputId(), occurrence);
+        WorkflowInput dropped =
+            outcome == InputOutcome.INPUT_OUTCOME_DROPPED
+                ? rows.findLateSignal(input.getInputId())
+                : null;
+        boolean isRetried =
+            dropped != null && RetriedUpdates.hasAcceptedRetry(rows, winner, dropped);
+        input.setOutcome(isRetried ? InputOutcome.INPUT_OUTCOME_ACCEPTED : outcome);
       } else if (!PendingInputs.hasRow(
           reader, rows.getKey(), input.getOriginId(), input.getInputId())) {
         input.setOutcome(InputOutcome.INPUT_OUTCOME_EXPIRED);

@@ -77,6 +77,16 @@ final class ManualTasks {
     return command.build();
   }
 
+  static Command createCancellation(String workflowId) {
+    Command.Builder command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_REQUEST_CANCEL_EXTERNAL_WORKFLOW_EXECUTION);
+    command
+        .getRequestCancelExternalWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowId(workflowId);
+    return command.build();
+  }
+
   static Command createCompletion() {
     return Command.newBuilder()
         .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)

@@ -14,6 +14,7 @@ import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +64,55 @@ final class UnconfirmedMessageScenarioTest {
     completeTask(west, "sender", List.of(createSignal(targetId, "credit")));
 
     assertSingleSignal(senderId, targetId);
+  }
+
+  @Test
+  void signalOfTheWinnerIsNotTakenForALostOneToAnEarlierRun() {
+    ManualTasks.startWorkflow(scenario, targetId, "target");
+    NetworkFault hold = leaders.holdReplicationOf(senderId);
+    completeTask(east, "sender", List.of(createSignal(targetId, "credit")));
+    failOver();
+    west.signalWorkflow(senderId, "fork");
+    hold.heal();
+    west.terminateWorkflow(targetId);
+    west.startWorkflow(targetId);
+
+    completeTask(west, "sender", List.of(createSignal(targetId, "credit")));
+
+    assertSingleSignal(senderId, targetId);
+  }
+
+  @Test
+  void strandedCancellationSparesALaterChain() {
+    ManualTasks.startWorkflow(scenario, targetId, "target");
+    NetworkFault hold = leaders.holdReplicationOf(senderId);
+    completeTask(east, "sender", List.of(ManualTasks.createCancellation(targetId)));
+    failOver();
+    west.signalWorkflow(senderId, "fork");
+    west.terminateWorkflow(targetId);
+    west.startWorkflow(targetId);
+
+    hold.heal();
+    scenario.finish();
+
+    assertThat(west.getHistory(targetId, ""))
+        .noneMatch(HistoryEvent::hasWorkflowExecutionCancelRequestedEventAttributes);
+  }
+
+  @Test
+  void senderLearnsOfItsCancellationOnlyOnceThatCannotRollBack() {
+    NetworkFault hold = leaders.holdReplicationOf(targetId);
+    ManualTasks.startWorkflow(scenario, targetId, "target");
+    completeTask(east, "sender", List.of(ManualTasks.createCancellation(targetId)));
+    east.awaitEvents(targetId, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED, 1);
+    scenario.runFor(DELIVERY_DELAY);
+
+    assertThat(east.getHistory(senderId, ""))
+        .noneMatch(HistoryEvent::hasExternalWorkflowExecutionCancelRequestedEventAttributes);
+
+    hold.heal();
+    east.awaitEvents(
+        senderId, EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED, 1);
   }
 
   @Test

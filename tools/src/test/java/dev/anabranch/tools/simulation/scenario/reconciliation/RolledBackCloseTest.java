@@ -6,6 +6,7 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -16,6 +17,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A close that can still roll back has no effect on a parent or a child. */
 class RolledBackCloseTest extends ThreeSiteFixture {
@@ -95,6 +97,37 @@ class RolledBackCloseTest extends ThreeSiteFixture {
   @Test
   void resultReachesTheParentWhileTheOnlyStandbyIsDown() {
     startReplicatedChild();
+    removeCentral();
+    west.killNodes();
+
+    east.getClient().signalWorkflow(CHILD_ID, "release");
+
+    awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A namespace of two sites sends unconfirmed messages while its standby has no lease",
+      withExceptions = AssertionError.class)
+  void resultDoesNotSurviveItsCloseAfterAFailoverToAStandbyThatHadNoLease() {
+    startReplicatedChild();
+    removeCentral();
+    NetworkFault isolation = west.isolate();
+    awaitDetachment(east);
+    east.holdReplication();
+    east.getClient().signalWorkflow(CHILD_ID, "release");
+    scenario.runFor(DELIVERY_TIME);
+    isolation.heal();
+    scenario.runFor(DELIVERY_TIME);
+    west.getClient().failOverByForce();
+    west.getClient().signalWorkflow(CHILD_ID, "rival");
+    scenario.healFaults();
+    scenario.awaitReplication(List.of("east", "west"));
+
+    assertThat(getEvents(west, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)).isEmpty();
+  }
+
+  private void removeCentral() {
     east.getClient()
         .call(
             AdminServiceGrpc.getUpdateNamespaceMethod(),
@@ -108,11 +141,6 @@ class RolledBackCloseTest extends ThreeSiteFixture {
             "the removal of central",
             east.getClient()::describeNamespace,
             status -> status.getNamespace().getSitesCount() == 2);
-    west.killNodes();
-
-    east.getClient().signalWorkflow(CHILD_ID, "release");
-
-    awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
   }
 
   @Test

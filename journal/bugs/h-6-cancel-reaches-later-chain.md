@@ -1,0 +1,21 @@
+# Messages of a losing branch hit the wrong chain, hid later ones, or arrived twice (h-6, h-1, h-2)
+
+**Found by:** An independent tester (a model), before the fix of branches-8.
+
+| Find | How it showed |
+| --- | --- |
+| h-6 | A workflow's finished cancellation was sent again from its stranded outbox, and canceled a later chain of its target |
+| h-1 | A signal to a later run was taken for a duplicate of a lost one to an earlier run |
+| h-2 | A signal arrived twice after a retried start or a reopening had given its sender another lineage |
+
+**Cause:** All three need a message that left a branch which could still lose. In h-6, the sender was also told of a cancellation that
+could roll back, and the repeated message goes to whichever chain is open.
+
+**Fix:** [Messages wait for their sender's confirmation](branches-8-signal-repeated-after-continue-as-new.md). The sender of a cancellation
+without a run ID gets its reply only once the effect is confirmed, so a repetition is a first delivery as far as any workflow knows.
+
+**Test:** `UnconfirmedMessageScenarioTest`. The scripts wait for a delivery while replication is held, which no longer happens.
+
+**Cost:** A second round trip for the reply to such a cancellation.
+
+**Open:** Tails of 0.2.0, and [a standby that had no lease](unconfirmed-messages-with-two-sites.md).

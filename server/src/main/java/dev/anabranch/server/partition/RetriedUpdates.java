@@ -1,0 +1,60 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.store.WorkflowRows;
+import io.temporal.api.update.v1.Request;
+
+/**
+ * Finds the retry of an update that its own chain did not get. A retry without a run ID goes to
+ * whichever chain is open, under another input ID, before or after the re-injection. Blocking.
+ */
+public final class RetriedUpdates {
+  private RetriedUpdates() {}
+
+  /**
+   * Returns whether {@code winner} has accepted an update with the ID, name and arguments of {@code
+   * input}, in any chain, under a later failover version than the one that first accepted it.
+   */
+  public static boolean hasAcceptedRetry(WorkflowRows rows, Branch winner, WorkflowInput input) {
+    Request request = Updates.findRequest(input.getEvent());
+    if (request == null) {
+      return false;
+    }
+    long originVersion = input.getReceipt().getOriginId().getFailoverVersion();
+    for (String prefix : rows.listInputIdPrefixes(InputIds.UPDATE_PREFIX)) {
+      String inputId = prefix + request.getMeta().getUpdateId();
+      InputOccurrence last =
+          InputLookup.selectOccurrence(rows.readInputOccurrences(inputId), winner);
+      if (last != null
+          && last.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED
+          && last.getTransitionId().getFailoverVersion() > originVersion
+          && containsRequest(rows, last, request)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean containsRequest(
+      WorkflowRows rows, InputOccurrence occurrence, Request expected) {
+    Transition transition = rows.findTransition(occurrence.getTransitionId());
+    return transition != null
+        && Transitions.getInputs(transition).stream()
+            .map(input -> Updates.findRequest(input.getEvent()))
+            .anyMatch(request -> request != null && isSameUpdate(request, expected));
+  }
+
+  /** Headers are ignored, because each attempt can carry its own trace context. */
+  private static boolean isSameUpdate(Request first, Request second) {
+    return first.getMeta().getUpdateId().equals(second.getMeta().getUpdateId())
+        && first.getInput().getName().equals(second.getInput().getName())
+        && first.getInput().getArgs().equals(second.getInput().getArgs());
+  }
+}

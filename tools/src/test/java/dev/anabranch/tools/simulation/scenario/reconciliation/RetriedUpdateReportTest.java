@@ -1,0 +1,62 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stranded update is not reported as dropped if its retry has reached another chain. */
+class RetriedUpdateReportTest extends ThreeSiteFixture {
+  private final UpdateWorkflowExecutionRequest update =
+      scenario.getRequests().createUpdate(WORKFLOW_ID, "reroute");
+
+  @BeforeEach
+  void strandUpdateOfRivalChain() {
+    east.holdReplication();
+    east.startWorker();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    sendUpdate(east, update);
+    central.getClient().failOverByForce();
+    central.startWorker();
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryMakesTheUpdateAccepted(boolean isTailFirst) {
+    if (isTailFirst) {
+      finishScenario();
+      assertThat(getStatus(west).getDroppedInputCount()).isOne();
+    }
+
+    sendUpdate(central, update);
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+
+    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
+    assertThat(getStatus(west).getDroppedInputCount()).isZero();
+  }
+
+  @Test
+  void otherUpdateWithTheSameIdLeavesItDropped() {
+    var otherUpdate = update.toBuilder();
+    otherUpdate.getRequestBuilder().getInputBuilder().setName("cancel");
+
+    sendUpdate(central, otherUpdate.build());
+    finishScenario();
+
+    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_DROPPED);
+    assertThat(getStatus(west).getDroppedInputCount()).isOne();
+  }
+
+  private static void sendUpdate(SimulatedSite site, UpdateWorkflowExecutionRequest request) {
+    site.getClient().call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request);
+  }
+}
