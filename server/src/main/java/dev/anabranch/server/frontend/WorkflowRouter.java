@@ -212,6 +212,8 @@ public final class WorkflowRouter {
                   method.kind() == CallKind.FORWARDED_READ && forwardsWrites(key, context))
               .setCallId(matcher.createClaimId())
               .setProbedRefusalId(0)
+              .setArrivalFailoverVersion(
+                  siteSelector.getNamespace(key.namespaceId()).getFailoverVersion())
               .setIsServerCall(context.isServerCall())
               .setMaxResponseBytes(method.kind().isRead() ? UNRESERVED_RESPONSE_BYTES : 0)
               .setRequest(request);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
@@ -48,7 +49,7 @@ final class WriteAttempt {
       throw error;
     }
     if (!isAdmitted && call.hasProbedRefusalId()) {
-      long refusalId = leader.refusals().findRefusalId(key, request);
+      long refusalId = findRefusalId(update.getDecision().getFailoverVersion());
       if (refusalId != 0 && refusalId != call.getProbedRefusalId()) {
         unprobedRefusalId = refusalId;
         throw new ApiException(
@@ -57,6 +58,19 @@ final class WriteAttempt {
     }
     isAdmitted = true;
     return result;
+  }
+
+  /**
+   * A call that has waited through a failover can have been refused at another site. The failover
+   * then counts as one more refusal.
+   */
+  private long findRefusalId(long failoverVersion) {
+    long refusalId = leader.refusals().findRefusalId(key, request);
+    long arrivalVersion = call.getArrivalFailoverVersion();
+    return arrivalVersion == 0 || arrivalVersion == failoverVersion || call.getIsServerCall()
+        ? refusalId
+        : Fingerprints.createHasher().putLong(refusalId).putLong(failoverVersion).hash().asLong()
+            | 1;
   }
 
   /** Returns the tip on which a decision refused the request, if one did. */
