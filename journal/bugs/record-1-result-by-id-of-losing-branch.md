@@ -1,7 +1,18 @@
-# record-1: a result by ID from a losing branch completes another activity (open)
+# record-1: a result by ID from a losing branch completes another activity (partly fixed)
 
 - **Found by** an independent tester (a model), record of requests.
 - **Symptom.** Each branch gave its next activity the same ID. The result for order A, reported by ID, completed the winner's activity for order B.
 - **Cause.** A report by ID names a run and an activity ID, and no branch.
-- **Not fixed.** The two reports differ only in their results, so the server can only refuse both. Before the tail has arrived, that would apply to every activity that a run from before the failover has scheduled since, for as long as the old site is down. No code was tried. Task tokens are safe, and so are activity IDs made of business data.
-- **Test.** `OpenBugsTest.resultByIdOfALosingBranchCompletesNoOtherActivity`, an expected failure.
+- **Fix.** Once the site stores the losing branch, it refuses an outcome by ID if that branch has a running attempt with the same ID and another input.
+  The refusal ends with that attempt's timeout. A task token is always accepted.
+- **Cost.** A report by ID on a forked workflow reads its losing branches. The winner's own report by ID is refused too, so its step can time out and run again.
+- **No fix before the tail arrives.** Take two executions: in one the old site dispatched nothing, and order B's system reports; in the other it dispatched order A,
+  whose system reports. The new site receives the same calls in both, apart from an opaque result, so it accepts both or refuses both. The options are:
+
+  | Option | Result |
+  | --- | --- |
+  | Refuse while the lag window is open | No workflow from before the failover completes an activity by ID until the dead site returns |
+  | Put the failover version into the task's activity ID | The ID differs from the history's, and from an ID that the application chose and reports by |
+  | Dispatch only confirmed attempts | Exact, and available as `--multi-site-activity-types`. As a default it ends asynchronous replication, because the server cannot know which activities will report by ID |
+
+- **Test.** `ActivityIdConflictTest`. `resultIsRefusedBeforeTheTailHasArrived` is an expected failure.

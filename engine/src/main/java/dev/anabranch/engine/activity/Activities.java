@@ -42,7 +42,7 @@ public final class Activities {
     return index < 0 ? null : run.getActivities(index);
   }
 
-  static @Nullable PendingActivity findActivityById(RunState run, String activityId) {
+  public static @Nullable PendingActivity findActivityById(RunState run, String activityId) {
     return Runs.findFirst(
         run.getActivitiesList(),
         activity -> activity.getAttributes().getActivityId().equals(activityId));

@@ -1,6 +1,7 @@
 package dev.anabranch.engine.activity;
 
 import com.google.protobuf.Message;
+import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.Transition;
@@ -48,7 +49,7 @@ public final class AttemptOutcomeSearch {
 
   private boolean endsAttempt(TransitionRecord record) {
     long eventId = token.getScheduledEventId();
-    HistoryEvent event = getEvent(record);
+    HistoryEvent event = EventBuffer.getNewEvent(record);
     return record.hasRunStarted()
         || record.getActivityAttemptReleased().getScheduledEventId() == eventId
         || record.getActivityAttemptFailed().getScheduledEventId() == eventId
@@ -57,7 +58,7 @@ public final class AttemptOutcomeSearch {
   }
 
   private boolean matchesReport(TransitionRecord record) {
-    HistoryEvent event = getEvent(record);
+    HistoryEvent event = EventBuffer.getNewEvent(record);
     return switch (report) {
       case RespondActivityTaskCompletedRequest completion ->
           event.hasActivityTaskCompletedEventAttributes()
@@ -79,9 +80,5 @@ public final class AttemptOutcomeSearch {
                   .equals(event.getActivityTaskFailedEventAttributes().getFailure());
       default -> false;
     };
-  }
-
-  private static HistoryEvent getEvent(TransitionRecord record) {
-    return record.hasBufferedEvent() ? record.getBufferedEvent() : record.getEvent();
   }
 }

@@ -31,6 +31,11 @@ public final class EventBuffer {
     return eventCount > MAX_EVENT_COUNT || byteCount > MAX_BYTES;
   }
 
+  /** Returns the event that {@code record} appends or buffers, or else the default instance. */
+  public static HistoryEvent getNewEvent(TransitionRecord record) {
+    return record.hasBufferedEvent() ? record.getBufferedEvent() : record.getEvent();
+  }
+
   /** Appends or buffers {@code event}. Returns its ID, or 0 if it was buffered. */
   public static long addEvent(Decision decision, HistoryEvent.Builder event) {
     return addEvent(decision, event, TransitionRecord.newBuilder());

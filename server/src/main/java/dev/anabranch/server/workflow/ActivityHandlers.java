@@ -58,16 +58,21 @@ final class ActivityHandlers {
         method,
         (call, request) -> {
           TaskToken token = TaskTokens.parseToken(tokenGetter.apply(request));
-          return decideReport(
-                  call,
-                  token,
-                  method.responseParser(),
-                  update -> {
-                    if (MultiSiteSteps.canBeMultiSite(update.getDecision(), token)) {
-                      update.getConfirmationWait().requireConfirmation();
-                    }
-                    return handler.handleReport(update.getDecision(), token, request);
-                  })
+          return ActivityIdConflicts.readDeadline(call, token)
+              .thenCompose(
+                  conflictDeadlineMillis ->
+                      decideReport(
+                          call,
+                          token,
+                          method.responseParser(),
+                          update -> {
+                            ActivityIdConflicts.checkDeadline(
+                                update.getDecision(), token, conflictDeadlineMillis);
+                            if (MultiSiteSteps.canBeMultiSite(update.getDecision(), token)) {
+                              update.getConfirmationWait().requireConfirmation();
+                            }
+                            return handler.handleReport(update.getDecision(), token, request);
+                          }))
               .exceptionallyCompose(
                   failure ->
                       acknowledgeStoredReport(call, token, request, failure)

@@ -1,0 +1,116 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.engine.activity.Activities;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.store.WorkflowRows;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Refuses an outcome that is reported by activity ID while a losing branch has a running attempt
+ * with that ID and another input. The report can be for either step. One instance scans one branch.
+ */
+final class ActivityIdConflicts {
+  private final TaskToken token;
+  private final long winningInputKey;
+  private HistoryEvent lostScheduledEvent = HistoryEvent.getDefaultInstance();
+  private long attemptDeadlineMillis;
+
+  private ActivityIdConflicts(TaskToken token, long winningInputKey) {
+    this.token = token;
+    this.winningInputKey = winningInputKey;
+  }
+
+  /** Completes with the time until which {@code token} names two different steps, or zero. */
+  static CompletableFuture<Long> readDeadline(LeaderCall call, TaskToken token) {
+    if (token.getActivityId().isEmpty()) {
+      return completedFuture(0L);
+    }
+    return call.getPartition()
+        .readWorkflow(call.getKey())
+        .thenCompose(
+            snapshot -> {
+              HistoryTree tree = snapshot.tree();
+              PendingActivity activity =
+                  Activities.findActivityById(snapshot.state().getRun(), token.getActivityId());
+              if (activity == null || tree.getLosingBranches().isEmpty()) {
+                return completedFuture(0L);
+              }
+              long inputKey = Fingerprints.getInputKey(activity.getAttributes());
+              return call.getPartition()
+                  .readRows(call.getKey(), rows -> readLastDeadline(rows, tree, token, inputKey));
+            });
+  }
+
+  /** Throws {@code FAILED_PRECONDITION} before a deadline from {@link #readDeadline}. */
+  static void checkDeadline(Decision decision, TaskToken token, long deadlineMillis) {
+    if (decision.getTimeMillis() < deadlineMillis) {
+      throw Errors.createFailedPrecondition(
+          "Activity ID %s also names a step with another input, which a rolled-back branch dispatched and which can run until %s. Report the outcome by task token.",
+          token.getActivityId(), Instant.ofEpochMilli(deadlineMillis));
+    }
+  }
+
+  private static long readLastDeadline(
+      WorkflowRows rows, HistoryTree tree, TaskToken token, long inputKey) {
+    long deadlineMillis = 0;
+    for (Branch loser : tree.getLosingBranches()) {
+      var scan = new ActivityIdConflicts(token, inputKey);
+      rows.scanTransitions(
+          loser.getRangesAfter(loser.findForkPoint(tree.getWinningBranch())), scan::addTransition);
+      deadlineMillis = Math.max(deadlineMillis, scan.attemptDeadlineMillis);
+    }
+    return deadlineMillis;
+  }
+
+  private boolean addTransition(Transition transition) {
+    Transitions.visitRecords(
+        transition,
+        (runId, record) -> {
+          if (token.getRunId().isEmpty() || token.getRunId().equals(runId)) {
+            addRecord(record, transition.getTimestampMillis());
+          }
+        });
+    return true;
+  }
+
+  private void addRecord(TransitionRecord record, long timeMillis) {
+    HistoryEvent event = EventBuffer.getNewEvent(record);
+    var scheduled = event.getActivityTaskScheduledEventAttributes();
+    long eventId = lostScheduledEvent.getEventId();
+    if (scheduled.getActivityId().equals(token.getActivityId())
+        && Fingerprints.getInputKey(scheduled) != winningInputKey) {
+      lostScheduledEvent = event;
+    } else if (record.hasRunStarted()) {
+      lostScheduledEvent = HistoryEvent.getDefaultInstance();
+    } else if (eventId != 0) {
+      trackAttempt(record, eventId, timeMillis);
+    }
+  }
+
+  private void trackAttempt(TransitionRecord record, long eventId, long timeMillis) {
+    if (record.getActivityAttemptStarted().getScheduledEventId() == eventId) {
+      var attributes = lostScheduledEvent.getActivityTaskScheduledEventAttributes();
+      attemptDeadlineMillis = timeMillis + Times.toMillis(attributes.getStartToCloseTimeout());
+    } else if (record.getActivityAttemptFailed().getScheduledEventId() == eventId
+        || record.getActivityAttemptReleased().getScheduledEventId() == eventId
+        || EventReferences.getInitiatingEventId(EventBuffer.getNewEvent(record)) == eventId) {
+      attemptDeadlineMillis = 0;
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.anabranch.tools.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Both branches dispatch an activity with the ID "1", and a result is reported by that ID. */
+class ActivityIdConflictTest {
+  private static final String WORKFLOW_ID = "shipment";
+  private static final long LOST_TIMEOUT_SECONDS = 60;
+
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
+  private final ManualWorker eastWorker = new ManualWorker(scenario, "east", "east-worker");
+  private final ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
+  private final ScenarioClient west = westWorker.getClient();
+  private NetworkFault hold;
+  private ByteString lostToken;
+
+  @BeforeEach
+  void strandActivity() {
+    eastWorker.getClient().startWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication();
+    hold = scenario.getSite("east").holdReplication();
+    lostToken = startActivity(eastWorker, "order-A", LOST_TIMEOUT_SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The site does not know the losing branch",
+      withExceptions = AssertionError.class)
+  void resultIsRefusedBeforeTheTailHasArrived() {
+    forkAtWest("order-B");
+
+    assertThatThrownBy(this::completeById).isInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void resultIsRefusedByIdAndAcceptedByToken() {
+    ByteString token = forkAtWest("order-B");
+    deliverTail();
+
+    assertThatThrownBy(this::completeById).hasMessageContaining("a step with another input");
+    assertThat(countResults()).isZero();
+    westWorker.completeActivity(token);
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  void resultIsAcceptedOnceTheLostAttemptHasTimedOut() {
+    forkAtWest("order-B");
+    deliverTail();
+    scenario.runFor(Duration.ofSeconds(LOST_TIMEOUT_SECONDS));
+
+    completeById();
+
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  void resultIsAcceptedIfTheLostAttemptHasReported() {
+    eastWorker.completeActivity(lostToken);
+    forkAtWest("order-B");
+    deliverTail();
+
+    completeById();
+
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  void resultIsAcceptedIfBothStepsHaveOneInput() {
+    forkAtWest("order-A");
+    deliverTail();
+
+    completeById();
+
+    assertThat(countResults()).isOne();
+  }
+
+  private ByteString forkAtWest(String input) {
+    west.failOverByForce();
+    return startActivity(westWorker, input, 3600);
+  }
+
+  private void deliverTail() {
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void completeById() {
+    west.callOnce(
+        WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
+        RespondActivityTaskCompletedByIdRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId(WORKFLOW_ID)
+            .setActivityId("1")
+            .setResult(TextPayloads.encodeText("receipt"))
+            .build());
+  }
+
+  private long countResults() {
+    return west.getHistory(WORKFLOW_ID, "").stream()
+        .filter(HistoryEvent::hasActivityTaskCompletedEventAttributes)
+        .count();
+  }
+
+  private static ByteString startActivity(ManualWorker worker, String input, long timeoutSeconds) {
+    var command = ManualWorker.createActivity("1", 0).toBuilder();
+    command
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setInput(TextPayloads.encodeText(input))
+        .setStartToCloseTimeout(Durations.fromSeconds(timeoutSeconds));
+    var task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    worker.completeTask(worker.createCompletion(task).addCommands(command));
+    return worker.pollActivity().getTaskToken();
+  }
+}
