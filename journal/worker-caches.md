@@ -85,8 +85,7 @@ Delaying the answer to a gap task's history request by 400 ms did, in 2 of 4 wor
 follows that answer by only 20 ms. If it overtakes it, the worker drops the task, which times out and runs again. That costs a task
 timeout and breaks no promise, because a local activity is saved with its task.
 
-The test allows one more execution for each task after the last signal that started and did not complete. It first counted every failed
-or timed-out task, which includes a sticky task that no worker received. Every execution must still have the winning state.
+The test allowed one more execution for each lost task, until [the fix](bugs/k13-task-overtakes-eviction.md).
 
 ## Confirmed history
 

@@ -13,6 +13,8 @@ from temporalio.worker import Worker
 @activity.defn
 async def print_text(workflow_id: str, text: str) -> None:
     print(f"local activity {workflow_id} {text}", flush=True)
+    if workflow_id.startswith("slow"):
+        await asyncio.sleep(1.5)
 
 
 @workflow.defn(name="concatenateSignals", sandboxed=False)

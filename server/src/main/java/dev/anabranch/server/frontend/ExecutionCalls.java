@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.engine.state.WorkflowLimits;
@@ -165,16 +166,16 @@ final class ExecutionCalls {
         getFirstQueue(key, request.getTaskQueue()));
   }
 
-  /** A worker that does not have the run of an eviction task replies by reading its history. */
+  /** A worker that does not have the run of an eviction task reads its history first. */
   private CompletableFuture<ByteString> readHistory(
       WorkflowKey key, GetWorkflowExecutionHistoryRequest request, CallContext context) {
-    CompletableFuture<ByteString> history =
-        reader.readRun(
-            WorkflowMethods.GET_HISTORY, key, request.getExecution().getRunId(), request, context);
-    return CacheEvictions.isEvictionToken(key.workflowId())
-        ? history.whenComplete(
-            (response, failure) -> evictions.confirmEviction(key.namespaceId(), key.workflowId()))
-        : history;
+    return evictions
+        .findHistory(key.workflowId())
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
+            () ->
+                reader.readRun(
+                    WorkflowMethods.GET_HISTORY, key, request.getExecution().getRunId(), request, context));
   }
 
   private CompletableFuture<ByteString> getHistory(

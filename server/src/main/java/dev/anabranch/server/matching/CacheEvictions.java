@@ -1,5 +1,7 @@
 package dev.anabranch.server.matching;
 
+import java.util.Optional;
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.matching.EvictionConfirmation;
@@ -14,8 +16,7 @@ import java.util.function.BiConsumer;
  * Makes a worker drop a cached run, and then starts the run's task for that same worker. The leader
  * asks for this by returning an eviction task instead of starting the real one. Thread-safe.
  *
- * <p>Safety: a worker gets an eviction epoch only by a call that carries the token of an eviction
- * task, and it makes that call only when the run has left its cache (see {@link EvictionTaskKind}).
+ * <p>Safety: a worker gets an eviction epoch only by failing an eviction task, and it does that only when the run has left its cache (see {@link EvictionTaskKind}).
  * Without the epoch the leader starts nothing, so a lost task or confirmation only causes another
  * eviction.
  */
@@ -50,15 +51,30 @@ public final class CacheEvictions {
     return token.startsWith(TOKEN_PREFIX);
   }
 
-  /** Passes a worker's reply to the node that sent the eviction task, which the token names. */
+  /** Passes a worker's failure report to the node that sent the eviction task. */
   public void confirmEviction(String namespaceId, String token) {
     var confirmation =
         EvictionConfirmation.newBuilder().setNamespaceId(namespaceId).setToken(token).build();
-    for (NodeId node : context.topology().getLiveNodes()) {
-      if (token.startsWith(getTokenPrefix(node))) {
-        context.transport().send(node, MatchingMethods.CONFIRM_EVICTION, confirmation);
-      }
-    }
+    findSender(token)
+        .ifPresent(
+            node -> context.transport().send(node, MatchingMethods.CONFIRM_EVICTION, confirmation));
+  }
+
+  /**
+   * Returns the serialized history response for {@code workflowId}, if that is the token of an
+   * eviction task. After an error instead, older workers would evict the run without a report, and
+   * could by then have begun the real task.
+   */
+  public Optional<ByteString> findHistory(String workflowId) {
+    return isEvictionToken(workflowId)
+        ? findSender(workflowId).map(_ -> EvictionTaskKind.HISTORY_BEFORE_GAP.toByteString())
+        : Optional.empty();
+  }
+
+  private Optional<NodeId> findSender(String token) {
+    return context.topology().getLiveNodes().stream()
+        .filter(node -> token.startsWith(getTokenPrefix(node)))
+        .findFirst();
   }
 
   /** Returns the epoch of the worker's last eviction of the workflow, or the empty string. */
@@ -89,13 +105,8 @@ public final class CacheEvictions {
   private void receiveConfirmation(EvictionConfirmation confirmation) {
     Eviction eviction =
         ledger.confirmEviction(confirmation.getNamespaceId(), confirmation.getToken());
-    if (eviction == null) {
-      return;
-    }
-    switch (eviction.kind()) {
-      case EMPTY_HISTORY -> startTask(eviction, 1);
-      // The failure of the history request evicts the run too, so it should precede the real task.
-      case HISTORY_GAP -> scheduleStart(eviction, 1);
+    if (eviction != null) {
+      startTask(eviction, 1);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.matching;
 
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import com.google.protobuf.ByteString;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.EventType;
@@ -22,8 +23,8 @@ enum EvictionTaskKind {
 
   /**
    * The events follow a gap, and the task's token is also its workflow ID. A worker that has the
-   * run evicts it and fails the task. Any other worker requests the history of that workflow ID.
-   * There is no reply if the cached run has closed.
+   * run evicts it and fails the task. Any other worker requests the history of that workflow ID,
+   * finds the gap, and does the same. There is no reply if the cached run has closed.
    */
   HISTORY_GAP;
 
@@ -44,6 +45,13 @@ enum EvictionTaskKind {
                   .setEventType(EventType.EVENT_TYPE_WORKFLOW_TASK_STARTED)
                   .setWorkflowTaskStartedEventAttributes(
                       WorkflowTaskStartedEventAttributes.getDefaultInstance()))
+          .build();
+
+  /** Has no start event, so that a worker cannot run workflow code on it. */
+  static final GetWorkflowExecutionHistoryResponse HISTORY_BEFORE_GAP =
+      GetWorkflowExecutionHistoryResponse.newBuilder()
+          .setHistory(
+              History.newBuilder().addEvents(HISTORY_AFTER_GAP.getEvents(0).toBuilder().setEventId(1)))
           .build();
 
   EvictionTaskKind getAlternative() {

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.sdk;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -42,6 +43,9 @@ class WorkerCacheIT {
   private static final Path WORKERS = Path.of("src/test/workers");
   private static final int DROPPED_EVICTIONS_PER_RUN = 4;
 
+  /** Shorter than the local activity of a Python workflow whose ID starts with "slow". */
+  private static final Duration HISTORY_DELAY = Duration.ofMillis(400);
+
   private final Map<String, WorkerProxy> mobileProxies = new LinkedHashMap<>();
   private final Map<String, WorkerProxy> stationaryProxies = new LinkedHashMap<>();
   private final List<String> workflowIds = new ArrayList<>();
@@ -69,6 +73,7 @@ class WorkerCacheIT {
       sites.failOver("east", /* force= */ false);
     }
     dropFirstEvictions(0);
+    stationaryProxies.values().forEach(proxy -> proxy.delayEvictionHistories(Duration.ZERO));
     moveWorkers(mobileProxies, "east");
     moveWorkers(stationaryProxies, "west");
     workflowIds.clear();
@@ -160,25 +165,24 @@ class WorkerCacheIT {
     moveWorkers(mobileProxies, "east");
     ThreeSites.runConcurrently(workflowIds, this::finishWorkflow);
     assertThat(stationaryProxies.values()).allMatch(proxy -> proxy.getEvictionCount() > 0);
-    List<String> executions = readLocalActivities();
-    assertThat(executions).hasSameElementsAs(Lists.transform(workflowIds, this::formatExecution));
-    workflowIds.forEach(workflowId -> checkExecutionCount(workflowId, executions));
+    assertThat(readLocalActivities("mobile|stationary"))
+        .containsExactlyInAnyOrderElementsOf(Lists.transform(workflowIds, this::formatExecution));
   }
 
-  /** A local activity runs again only after a workflow task that started and did not complete. */
-  private void checkExecutionCount(String workflowId, List<String> executions) {
-    List<EventType> finalEventTypes =
-        sites.getSiteClient("east").readHistory(workflowId, "").reversed().stream()
-            .map(HistoryEvent::getEventType)
-            .takeWhile(type -> type != EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)
-            .toList()
-            .reversed();
-    int lostTaskCount =
-        Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_STARTED)
-            - Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED);
-    assertThat(Collections.frequency(executions, formatExecution(workflowId)))
-        .as("executions in %s, whose last signal is followed by %s", workflowId, finalEventTypes)
-        .isBetween(1, 1 + lostTaskCount);
+  @Test
+  void realTaskDoesNotOvertakeTheHistoryOfAnEvictionTask() throws IOException {
+    startWorkflows("slow", "first", "second");
+    sites.waitUntilReplicated("east");
+    sites.failOver("west", /* force= */ true);
+    stationaryProxies.values().forEach(proxy -> proxy.delayEvictionHistories(HISTORY_DELAY));
+    dropFirstEvictions(1);
+
+    sendSignals("west", "BA.");
+
+    assertResults("west", "BA.");
+    assertThat(stationaryProxies.values()).allMatch(WorkerProxy::hasDelayedEvictionHistory);
+    assertThat(readLocalActivities("slow"))
+        .containsExactlyInAnyOrderElementsOf(Lists.transform(workflowIds, this::formatExecution));
   }
 
   private void dropFirstEvictions(int countPerRun) {
@@ -271,14 +275,14 @@ class WorkerCacheIT {
     return sites.getClient(site).newUntypedWorkflowStub(workflowId).query("getText", String.class);
   }
 
-  private List<String> readLocalActivities() throws IOException {
+  private List<String> readLocalActivities(String prefixPattern) throws IOException {
     List<String> lines = new ArrayList<>();
     for (String taskQueue : mobileProxies.keySet()) {
       lines.addAll(processes.readLog("mobile-" + taskQueue));
       lines.addAll(processes.readLog("stationary-" + taskQueue));
     }
     return lines.stream()
-        .filter(line -> line.matches("local activity (mobile|stationary)-.*"))
+        .filter(line -> line.matches("local activity (" + prefixPattern + ")-.*"))
         .toList();
   }
 }

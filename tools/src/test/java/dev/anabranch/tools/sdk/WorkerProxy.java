@@ -1,5 +1,10 @@
 package dev.anabranch.tools.sdk;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.TimeUnit;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import java.time.Duration;
+import java.util.concurrent.Executor;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -42,6 +47,8 @@ final class WorkerProxy implements AutoCloseable {
   private final CompletableFuture<Boolean> delayEnd = new CompletableFuture<>();
   private volatile boolean hasRepliedToDelayedTask;
   private volatile int droppedEvictionsPerRun;
+  private volatile Duration evictionHistoryDelay = Duration.ZERO;
+  private volatile boolean hasDelayedEvictionHistory;
   private volatile ManagedChannel channel;
 
   WorkerProxy(String siteAddress) throws IOException {
@@ -73,6 +80,16 @@ final class WorkerProxy implements AutoCloseable {
 
   void dropFirstEvictions(int countPerRun) {
     droppedEvictionsPerRun = countPerRun;
+  }
+
+  /** Delays the response, or the error, of each request for the history of an eviction task. */
+  void delayEvictionHistories(Duration delay) {
+    evictionHistoryDelay = delay;
+    hasDelayedEvictionHistory = false;
+  }
+
+  boolean hasDelayedEvictionHistory() {
+    return hasDelayedEvictionHistory;
   }
 
   /** Withholds the next task that has a query, until {@link #deliverDelayedTask}. */
@@ -131,6 +148,7 @@ final class WorkerProxy implements AutoCloseable {
             : null;
     ManagedChannel target = redirectAddress == null ? channel : openChannel(redirectAddress);
     ClientCall<Q, R> upstream = target.newCall(method, CallOptions.DEFAULT);
+    AtomicReference<Executor> responseExecutor = new AtomicReference<>(Runnable::run);
     upstream.start(
         new ClientCall.Listener<>() {
           private boolean hasResponse;
@@ -138,13 +156,13 @@ final class WorkerProxy implements AutoCloseable {
           @Override
           public void onMessage(R response) {
             hasResponse = true;
-            forwardResponse(call, response);
+            responseExecutor.get().execute(() -> forwardResponse(call, response));
           }
 
           @Override
           public void onClose(Status status, Metadata trailers) {
             if (!hasResponse) {
-              call.close(status, trailers);
+              responseExecutor.get().execute(() -> call.close(status, trailers));
             }
             if (redirectAddress != null) {
               target.shutdown();
@@ -158,6 +176,13 @@ final class WorkerProxy implements AutoCloseable {
       @Override
       public void onMessage(Q request) {
         recordReply(request);
+        if (request instanceof GetWorkflowExecutionHistoryRequest read
+            && CacheEvictions.isEvictionToken(read.getExecution().getWorkflowId())
+            && evictionHistoryDelay.isPositive()) {
+          hasDelayedEvictionHistory = true;
+          responseExecutor.set(
+              CompletableFuture.delayedExecutor(evictionHistoryDelay.toMillis(), TimeUnit.MILLISECONDS));
+        }
         upstream.sendMessage(request);
         upstream.halfClose();
       }

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import dev.anabranch.server.matching.CacheEvictions;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Table;
@@ -55,7 +56,10 @@ final class StableHistoryInvariant implements Invariant {
   public void observeCall(CallRecord call) {
     if (call.request() instanceof GetWorkflowExecutionHistoryRequest request
         && call.response() instanceof GetWorkflowExecutionHistoryResponse page) {
-      checkPage(call, request, page);
+      // The history of an eviction task belongs to no workflow.
+      if (!CacheEvictions.isEvictionToken(request.getExecution().getWorkflowId())) {
+        checkPage(call, request, page);
+      }
     } else if (call.request() instanceof DescribeWorkflowExecutionRequest request
         && call.response() instanceof DescribeWorkflowExecutionResponse description) {
       checkDescription(call, request, description.getWorkflowExecutionInfo());
