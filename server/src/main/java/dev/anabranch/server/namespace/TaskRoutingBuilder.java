@@ -1,5 +1,10 @@
 package dev.anabranch.server.namespace;
 
+import java.util.function.Function;
+import com.google.protobuf.Timestamp;
+import java.util.stream.Stream;
+import java.time.Duration;
+import com.google.protobuf.util.Timestamps;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 
 import dev.anabranch.engine.versioning.VersionIds;
@@ -19,13 +24,16 @@ import java.util.Map;
 import java.util.Set;
 
 /** Derives the routing of each task queue from a namespace's worker deployments. */
-final class TaskRoutingBuilder {
+public final class TaskRoutingBuilder {
+  /** The polls of a worker that starts register all its queues within this time. */
+  private static final Duration REGISTRATION_PERIOD = Duration.ofSeconds(30);
+
   private final Map<VersionTaskQueueInfo, QueueRouting.Builder> queues = new LinkedHashMap<>();
 
   private TaskRoutingBuilder() {}
 
-  /** A queue that is in several deployments follows the one whose routing changed last. */
-  static TaskRouting buildRouting(Collection<WorkerDeploymentRecord> deployments) {
+  /** A queue that is in several deployments has the current version that was set last, and the ramp that was set last. */
+  static TaskRouting buildRouting(Collection<WorkerDeploymentRecord> deployments, long nowMillis) {
     TaskRoutingBuilder builder = new TaskRoutingBuilder();
     List<WorkerDeploymentRecord> sortedDeployments =
         deployments.stream()
@@ -33,8 +41,11 @@ final class TaskRoutingBuilder {
                 Comparator.comparingLong(
                     deployment -> deployment.getInfo().getRoutingConfig().getRevisionNumber()))
             .toList();
-    sortedDeployments.forEach(builder::addVersions);
-    sortedDeployments.forEach(builder::addRoutes);
+    sortedDeployments.forEach(deployment -> builder.addVersions(deployment, nowMillis));
+    sortByTime(sortedDeployments, RoutingConfig::getCurrentVersionChangedTime)
+        .forEach(builder::addCurrentVersion);
+    sortByTime(sortedDeployments, RoutingConfig::getRampingVersionPercentageChangedTime)
+        .forEach(builder::addRamp);
     TaskRouting.Builder routing = TaskRouting.newBuilder();
     builder.queues.forEach(
         (queue, queueRouting) -> {
@@ -47,7 +58,16 @@ final class TaskRoutingBuilder {
     return routing.build();
   }
 
-  private void addVersions(WorkerDeploymentRecord deployment) {
+  /** Returns whether the first poll of a further queue of {@code version} is still expected. */
+  public static boolean isRegistering(
+      WorkerDeploymentRecord deployment, WorkerDeploymentVersionInfo version, long nowMillis) {
+    long registrationMillis =
+        deployment.getRegistrationTimesMillisOrDefault(
+            WorkerDeployments.getBuildId(version), Timestamps.toMillis(version.getCreateTime()));
+    return nowMillis < registrationMillis + REGISTRATION_PERIOD.toMillis();
+  }
+
+  private void addVersions(WorkerDeploymentRecord deployment, long nowMillis) {
     List<VersionTaskQueueInfo> currentQueues =
         listQueues(
             deployment, deployment.getInfo().getRoutingConfig().getCurrentDeploymentVersion());
@@ -56,7 +76,7 @@ final class TaskRoutingBuilder {
           new LinkedHashSet<>(version.getTaskQueueInfosList());
       // A worker can complete a workflow task before its first activity poll is registered. The
       // activities of that pinned run must wait for the poll, and not go to the current version.
-      if (!wasActivatedWithKnownQueues(version)) {
+      if (!wasActivatedWithKnownQueues(version) && isRegistering(deployment, version, nowMillis)) {
         version.getTaskQueueInfosList().stream()
             .map(queue -> queue.toBuilder().setType(TASK_QUEUE_TYPE_ACTIVITY).build())
             .filter(currentQueues::contains)
@@ -73,16 +93,30 @@ final class TaskRoutingBuilder {
         && !version.getFirstActivationTime().equals(version.getCreateTime());
   }
 
-  private void addRoutes(WorkerDeploymentRecord deployment) {
+  private static Stream<WorkerDeploymentRecord> sortByTime(
+      List<WorkerDeploymentRecord> deployments, Function<RoutingConfig, Timestamp> timeField) {
+    return deployments.stream()
+        .sorted(
+            Comparator.comparing(
+                deployment -> timeField.apply(deployment.getInfo().getRoutingConfig()),
+                Timestamps.comparator()));
+  }
+
+  private void addCurrentVersion(WorkerDeploymentRecord deployment) {
+    WorkerDeploymentVersion current =
+        deployment.getInfo().getRoutingConfig().getCurrentDeploymentVersion();
+    for (VersionTaskQueueInfo queue : listQueues(deployment, current)) {
+      getQueue(queue).setCurrentVersionId(VersionIds.fromVersion(current));
+    }
+  }
+
+  private void addRamp(WorkerDeploymentRecord deployment) {
     RoutingConfig config = deployment.getInfo().getRoutingConfig();
+    if (!config.hasRampingDeploymentVersion() && config.getRampingVersionPercentage() == 0) {
+      return;
+    }
     WorkerDeploymentVersion current = config.getCurrentDeploymentVersion();
     WorkerDeploymentVersion ramping = config.getRampingDeploymentVersion();
-    for (VersionTaskQueueInfo queue : listQueues(deployment, current)) {
-      getQueue(queue)
-          .setCurrentVersionId(VersionIds.fromVersion(current))
-          .clearRampingVersionId()
-          .clearRampPercentage();
-    }
     // A ramp to unversioned workers applies to the queues of the current version.
     for (VersionTaskQueueInfo queue :
         listQueues(deployment, config.hasRampingDeploymentVersion() ? ramping : current)) {

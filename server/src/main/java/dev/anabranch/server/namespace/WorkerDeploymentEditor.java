@@ -1,5 +1,7 @@
 package dev.anabranch.server.namespace;
 
+import java.util.stream.Stream;
+import java.util.function.BinaryOperator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
@@ -61,10 +63,11 @@ public final class WorkerDeploymentEditor {
     VersionIds.requireFormatVersion(change.getBase().getFormatVersion());
     VersionIds.checkDeploymentName(command.getDeploymentName());
     WorkerDeploymentEditor editor = new WorkerDeploymentEditor(change, command, nowMillis);
-    WorkerDeploymentRecord original = editor.deployment.build();
     editor.editDeployment();
-    if (!editor.deployment.build().equals(original)) {
-      change.putNamespace(editor.namespace.toBuilder().setSettings(editor.buildSettings()));
+    // The routing also changes with time.
+    NamespaceSettings settings = editor.buildSettings();
+    if (!settings.equals(editor.namespace.getSettings())) {
+      change.putNamespace(editor.namespace.toBuilder().setSettings(settings));
     }
   }
 
@@ -90,7 +93,7 @@ public final class WorkerDeploymentEditor {
     }
     Map<String, WorkerDeploymentRecord> deployments =
         new TreeMap<>(settings.getWorkerDeploymentsMap());
-    return settings.setTaskRouting(TaskRoutingBuilder.buildRouting(deployments.values())).build();
+    return settings.setTaskRouting(TaskRoutingBuilder.buildRouting(deployments.values(), Timestamps.toMillis(now))).build();
   }
 
   private void registerQueue(QueueRegistration registration) {
@@ -107,6 +110,7 @@ public final class WorkerDeploymentEditor {
           MAX_QUEUE_COUNT);
       checkTotalSize();
       version.addTaskQueueInfos(queue);
+      deployment.putRegistrationTimesMillis(buildId, Timestamps.toMillis(now));
     }
   }
 
@@ -161,13 +165,13 @@ public final class WorkerDeploymentEditor {
           .clearRampingDeploymentVersion()
           .clearRampingVersion()
           .clearRampingVersionPercentage()
-          .setRampingVersionChangedTime(now)
-          .setRampingVersionPercentageChangedTime(now);
+          .setRampingVersionChangedTime(getRoutingTime())
+          .setRampingVersionPercentageChangedTime(getRoutingTime());
     }
     routing
         .clearCurrentDeploymentVersion()
         .setCurrentVersion(VersionIds.formatLegacyVersion(getCommandVersion()))
-        .setCurrentVersionChangedTime(now);
+        .setCurrentVersionChangedTime(getRoutingTime());
     Fields.copyIfSet(getCommandVersion(), routing::setCurrentDeploymentVersion);
     finishRoutingChange();
   }
@@ -201,11 +205,24 @@ public final class WorkerDeploymentEditor {
       routing
           .clearRampingDeploymentVersion()
           .setRampingVersion(legacyVersion)
-          .setRampingVersionChangedTime(now);
+          .setRampingVersionChangedTime(getRoutingTime());
       Fields.copyIfSet(getCommandVersion(), routing::setRampingDeploymentVersion);
     }
-    routing.setRampingVersionPercentage(percentage).setRampingVersionPercentageChangedTime(now);
+    routing.setRampingVersionPercentage(percentage).setRampingVersionPercentageChangedTime(getRoutingTime());
     finishRoutingChange();
+  }
+
+  /** These times order the deployments of a queue, so they rise even if the wall clock does not. */
+  private Timestamp getRoutingTime() {
+    return namespace.getSettings().getWorkerDeploymentsMap().values().stream()
+        .map(each -> each.getInfo().getRoutingConfig())
+        .flatMap(
+            config ->
+                Stream.of(
+                    config.getCurrentVersionChangedTime(),
+                    config.getRampingVersionPercentageChangedTime()))
+        .map(time -> Timestamps.fromMillis(Timestamps.toMillis(time) + 1))
+        .reduce(now, BinaryOperator.maxBy(Timestamps.comparator()));
   }
 
   private void finishRoutingChange() {
@@ -284,7 +301,7 @@ public final class WorkerDeploymentEditor {
     }
     checkManager(identity);
     WorkerDeployments.checkNotActive(deployment.getVersions(index));
-    deployment.removeVersions(index);
+    deployment.removeVersions(index).removeRegistrationTimesMillis(buildId);
   }
 
   private void deleteDeployment() {

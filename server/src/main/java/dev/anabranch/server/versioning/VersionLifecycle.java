@@ -1,5 +1,9 @@
 package dev.anabranch.server.versioning;
 
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.versioning.QueueRouting;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.server.namespace.TaskRoutingBuilder;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -29,10 +33,12 @@ final class VersionLifecycle implements PollRegistrar {
   private final DeploymentStore store;
   private final Drainage drainage;
   private final Matcher matcher;
+  private final NodeClock clock;
   private final Map<QueueKey, CompletableFuture<NamespaceRecord>> pendingRegistrations =
       new ConcurrentHashMap<>();
 
-  VersionLifecycle(DeploymentStore store, Drainage drainage, Matcher matcher) {
+  VersionLifecycle(DeploymentStore store, Drainage drainage, Matcher matcher, NodeClock clock) {
+    this.clock = clock;
     this.store = store;
     this.drainage = drainage;
     this.matcher = matcher;
@@ -46,12 +52,44 @@ final class VersionLifecycle implements PollRegistrar {
         WorkerDeployments.getDeploymentOrDefault(namespace, version.getDeploymentName());
     int index = WorkerDeployments.findVersionIndex(deployment, version.getBuildId());
     if (index >= 0 && listQueues(namespace, deployment.getVersions(index)).contains(queue)) {
+      if (hasOutdatedRouting(namespace, deployment, deployment.getVersions(index), queue)
+          && pendingRegistrations.size() < MAX_PENDING_REGISTRATION_COUNT) {
+        // Any command derives the routing again. The poll must not depend on the directory.
+        Futures.logUnexpectedFailure(sendRegistration(namespace, deployment, queue, context));
+      }
       return completedFuture(namespace);
     }
     Errors.requireBelowLimit(
         "pending task queue registrations on this node",
         pendingRegistrations.size(),
         MAX_PENDING_REGISTRATION_COUNT);
+    return sendRegistration(namespace, deployment, queue, context);
+  }
+
+  /** Returns whether activities still wait for a first poll of {@code version} that is overdue. */
+  private boolean hasOutdatedRouting(
+      NamespaceRecord namespace,
+      WorkerDeploymentRecord deployment,
+      WorkerDeploymentVersionInfo version,
+      QueueKey queue) {
+    QueueKey activityQueue = new QueueKey(namespace.getId(), queue.name(), true, queue.versionId());
+    return store.directory().getFormatVersion() >= FormatVersions.VERSION_3
+        && !listQueues(namespace, version).contains(activityQueue)
+        && namespace
+            .getSettings()
+            .getTaskRouting()
+            .getActivityQueuesOrDefault(queue.name(), QueueRouting.getDefaultInstance())
+            .getVersionIdsList()
+            .contains(queue.versionId())
+        && !TaskRoutingBuilder.isRegistering(deployment, version, clock.getWallClockMillis());
+  }
+
+  private CompletableFuture<NamespaceRecord> sendRegistration(
+      NamespaceRecord namespace,
+      WorkerDeploymentRecord deployment,
+      QueueKey queue,
+      CallContext context) {
+    WorkerDeploymentVersion version = VersionIds.toVersion(queue.versionId());
     CompletableFuture<NamespaceRecord> registration = new CompletableFuture<>();
     CompletableFuture<NamespaceRecord> earlierRegistration =
         pendingRegistrations.putIfAbsent(queue, registration);
@@ -63,7 +101,7 @@ final class VersionLifecycle implements PollRegistrar {
             .setRegisterQueue(
                 QueueRegistration.newBuilder().setName(queue.name()).setType(queue.getType()));
     boolean isFull =
-        index < 0 && deployment.getVersionsCount() >= WorkerDeployments.MAX_VERSION_COUNT;
+        WorkerDeployments.findVersionIndex(deployment, version.getBuildId()) < 0 && deployment.getVersionsCount() >= WorkerDeployments.MAX_VERSION_COUNT;
     CompletableFuture<NamespaceRecord> deletion =
         isFull ? deleteOldestVersion(namespace, deployment, context) : completedFuture(namespace);
     Futures.forwardResult(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.namespace;
 
+import io.temporal.api.deployment.v1.RoutingConfig;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,9 +57,40 @@ class TaskRoutingBuilderTest {
     assertThat(selectActivityTarget()).isEqualTo("shipping:v2");
   }
 
+  @Test
+  void laterRampChangeOfTheFormerDeploymentLeavesTheQueueWithTheNewOne() {
+    setCurrentVersion(shipping, v1);
+    setCurrentVersion(steps, addVersion(steps, "steps:a1", TASK_QUEUE_TYPE_ACTIVITY));
+    getConfig(steps).setCurrentVersionChangedTime(Timestamps.fromSeconds(3)).setRevisionNumber(3);
+    getConfig(shipping)
+        .setRampingVersionPercentageChangedTime(Timestamps.fromSeconds(4))
+        .setRevisionNumber(4);
+    v2.setFirstActivationTime(Timestamps.fromSeconds(2));
+
+    assertThat(selectActivityTarget()).isEqualTo("steps:a1");
+  }
+
+  @Test
+  void laterCurrentVersionOfTheFormerDeploymentKeepsTheRampToTheNewOne() {
+    setCurrentVersion(shipping, v1);
+    getConfig(steps)
+        .setRampingDeploymentVersion(
+            addVersion(steps, "steps:a1", TASK_QUEUE_TYPE_ACTIVITY).getDeploymentVersion())
+        .setRampingVersionPercentage(100)
+        .setRevisionNumber(3);
+    getConfig(shipping).setCurrentVersionChangedTime(Timestamps.fromSeconds(4)).setRevisionNumber(4);
+    v2.setFirstActivationTime(Timestamps.fromSeconds(2));
+
+    assertThat(selectActivityTarget()).isEqualTo("steps:a1");
+  }
+
+  private static RoutingConfig.Builder getConfig(WorkerDeploymentRecord.Builder deployment) {
+    return deployment.getInfoBuilder().getRoutingConfigBuilder();
+  }
+
   private String selectActivityTarget() {
     return VersionRouter.selectTarget(
-        TaskRoutingBuilder.buildRouting(List.of(shipping.build(), steps.build())),
+        TaskRoutingBuilder.buildRouting(List.of(shipping.build(), steps.build()), /* nowMillis= */ 2_000),
         TASK_QUEUE_TYPE_ACTIVITY,
         QUEUE,
         "shipping:v2",

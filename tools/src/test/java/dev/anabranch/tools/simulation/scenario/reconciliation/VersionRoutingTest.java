@@ -1,5 +1,16 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import io.temporal.api.workflowservice.v1.DescribeWorkerDeploymentVersionRequest;
+import io.temporal.api.enums.v1.WorkerVersioningMode;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.common.v1.ActivityType;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import com.google.protobuf.util.Durations;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
@@ -121,6 +132,53 @@ class VersionRoutingTest extends VersioningFixture {
   }
 
   @Test
+  void activityOfAnOverrideToAVersionWithoutActivityWorkersGoesToTheCurrentVersion() {
+    SimulatedWorker worker = startWorker(east, "1", VERSIONING_BEHAVIOR_PINNED);
+    setCurrentVersion("1");
+    startWorkflow(WORKFLOW_ID);
+    worker.kill();
+    var options = WorkerDeploymentOptions.newBuilder()
+            .setDeploymentName(REQUESTS.deploymentName())
+            .setBuildId("2")
+            .setWorkerVersioningMode(WorkerVersioningMode.WORKER_VERSIONING_MODE_VERSIONED);
+    var pollMethod = WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod();
+    var poll =
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace(REQUESTS.namespace())
+            .setTaskQueue(RequestFactory.TASK_QUEUE)
+            .setDeploymentOptions(options)
+            .build();
+    ScenarioClient client = east.getClient();
+    client.call(pollMethod, poll);
+    scenario.runFor(Duration.ofSeconds(1));
+    client.call(
+        WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
+        REQUESTS.createPinnedOverride(WORKFLOW_ID, "2"));
+    sendSignal(east, "release");
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(REQUESTS.namespace())
+            .setTaskToken(client.call(pollMethod, poll).getTaskToken())
+            .setDeploymentOptions(options)
+            .setVersioningBehavior(VERSIONING_BEHAVIOR_PINNED);
+    completion
+        .addCommandsBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setActivityId("manual")
+        .setActivityType(ActivityType.newBuilder().setName("book"))
+        .setTaskQueue(RequestFactory.TASK_QUEUE)
+        .setStartToCloseTimeout(Durations.fromDays(1));
+    client.call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+    scenario.runFor(Duration.ofSeconds(31));
+    assertThat(countQueuedTasks("1")).isZero();
+
+    client.call(pollMethod, poll);
+
+    assertThat(countQueuedTasks("1")).isOne();
+  }
+
+  @Test
   void rampWithoutWorkersDelaysOnlyItsOwnWorkflows() {
     startWorker(east, "1", VERSIONING_BEHAVIOR_PINNED);
     SimulatedWorker rampingWorker = startWorker(east, "2", VERSIONING_BEHAVIOR_PINNED);
@@ -224,6 +282,21 @@ class VersionRoutingTest extends VersioningFixture {
     return east.getClient()
         .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), request.build())
         .hasEagerWorkflowTask();
+  }
+
+  private long countQueuedTasks(String buildId) {
+    var request =
+        DescribeWorkerDeploymentVersionRequest.newBuilder()
+            .setNamespace(REQUESTS.namespace())
+            .setDeploymentVersion(VersionIds.toVersion(REQUESTS.getVersionId(buildId)))
+            .setReportTaskQueueStats(true);
+    return east
+        .getClient()
+        .call(WorkflowServiceGrpc.getDescribeWorkerDeploymentVersionMethod(), request.build())
+        .getVersionTaskQueuesList()
+        .stream()
+        .mapToLong(queue -> queue.getStats().getApproximateBacklogCount())
+        .sum();
   }
 
   private long countClosedRuns() {
