@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class CallContext {
   private static final Duration MAX_REPLY_MARGIN = Duration.ofMillis(500);
 
+  /** Temporal's Core library retries for 10 s from the start of a call. A shutdown takes 2 s of that. */
+  private static final Duration MAX_RETRIED_CALL_AGE = Duration.ofSeconds(6);
+
   private final NodeClock clock;
+  private final long startNanos;
   private final long deadlineNanos;
   private final long replyMarginNanos;
   private final CallHeaders headers;
@@ -59,7 +63,8 @@ public final class CallContext {
     this.responseBudget = responseBudget;
     this.clientAddress = clientAddress;
     this.clock = clock;
-    this.deadlineNanos = clock.getMonotonicNanos() + timeout.toNanos();
+    this.startNanos = clock.getMonotonicNanos();
+    this.deadlineNanos = startNanos + timeout.toNanos();
     this.replyMarginNanos = Math.min(timeout.toNanos() / 16, MAX_REPLY_MARGIN.toNanos());
     this.headers = headers;
   }
@@ -149,6 +154,13 @@ public final class CallContext {
 
   public boolean isLongPoll() {
     return isLongPoll;
+  }
+
+  /** Returns whether this is a wait that its SDK would soon no longer repeat after a failure. */
+  public boolean isPastRetryTime() {
+    return isLongPoll
+        && headers.hasCoreClient()
+        && clock.getMonotonicNanos() - startNanos > MAX_RETRIED_CALL_AGE.toNanos();
   }
 
   /** Runs {@code handler} if the response is never sent: at once if the call is cancelled. */

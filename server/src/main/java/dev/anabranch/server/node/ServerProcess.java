@@ -179,6 +179,7 @@ public final class ServerProcess implements Closeable {
     LOG.info("Node {} is stopping", config.getNodeId());
     grpcListener.stopAccepting();
     node.drainNode()
+        .thenCompose(_ -> grpcListener.drainOldWaits())
         .orTimeout(config.membership().shutdownTimeout().toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             failure -> {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend.grpc;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -145,6 +146,11 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
   public void stopAccepting() {
     health.enterTerminalState();
     server.shutdown();
+  }
+
+  /** Completes when the open waits have ended that their SDKs would not repeat elsewhere. */
+  public CompletableFuture<Void> drainOldWaits() {
+    return openCalls.drainOldWaits();
   }
 
   /** Waits briefly for calls in progress, then tells the clients of the rest to retry. */

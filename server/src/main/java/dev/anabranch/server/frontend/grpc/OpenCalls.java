@@ -1,5 +1,8 @@
 package dev.anabranch.server.frontend.grpc;
 
+import java.util.List;
+import dev.anabranch.server.frontend.CallContext;
+import java.util.stream.Collectors;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
@@ -16,20 +19,45 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class OpenCalls {
   private final AtomicLong callCount = new AtomicLong();
-  private final Map<Long, CompletableFuture<?>> resultsById = new ConcurrentHashMap<>();
+  private final Map<Long, OpenCall> callsById = new ConcurrentHashMap<>();
 
   /** Returns {@code result}, which {@link #failCalls} can then complete. */
-  <R> CompletableFuture<R> trackCall(CompletableFuture<R> result) {
+  <R> CompletableFuture<R> trackCall(CompletableFuture<R> result, CallContext context) {
     if (!result.isDone()) {
       Long id = callCount.incrementAndGet();
-      resultsById.put(id, result);
-      Futures.handleOutcome(result, (_, _) -> resultsById.remove(id));
+      callsById.put(id, new OpenCall(result, context));
+      Futures.handleOutcome(result, (_, _) -> callsById.remove(id));
     }
     return result;
   }
 
+  /**
+   * Completes when the waits that their SDKs would not repeat have ended. If there are any, it fails
+   * the other waits, which would become as old meanwhile.
+   */
+  CompletableFuture<Void> drainOldWaits() {
+    Map<Boolean, List<OpenCall>> waitsByAge =
+        callsById.values().stream()
+            .filter(call -> call.context().isLongPoll() && !call.context().isCancelled())
+            .collect(Collectors.partitioningBy(call -> call.context().isPastRetryTime()));
+    List<OpenCall> oldWaits = waitsByAge.getOrDefault(true, List.of());
+    if (!oldWaits.isEmpty()) {
+      waitsByAge.getOrDefault(false, List.of()).forEach(OpenCall::failCall);
+    }
+    return CompletableFuture.allOf(
+        oldWaits.stream()
+            .map(call -> call.result().handle((_, _) -> true))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   void failCalls() {
-    ApiException failure = new ApiException(Code.UNAVAILABLE, "This node is shutting down.");
-    resultsById.values().forEach(result -> result.completeExceptionally(failure));
+    callsById.values().forEach(OpenCall::failCall);
+  }
+
+  private record OpenCall(CompletableFuture<?> result, CallContext context) {
+    void failCall() {
+      result.completeExceptionally(
+          new ApiException(Code.UNAVAILABLE, "This node is shutting down."));
+    }
   }
 }

@@ -163,7 +163,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
           // A dependent stage would record a stack trace for each refusal.
           sendError(ApiException.fromFailure(response.exceptionNow()));
         } else {
-          Futures.handleOutcome(openCalls.trackCall(response), this::endCall);
+          Futures.handleOutcome(openCalls.trackCall(response, context), this::endCall);
         }
       } catch (ApiException error) {
         sendError(error);
