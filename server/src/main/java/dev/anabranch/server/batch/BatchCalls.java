@@ -38,7 +38,7 @@ public final class BatchCalls {
   private static final WorkflowMethod<DescribeBatchOperationRequest, DescribeBatchOperationResponse>
       DESCRIBE =
           WorkflowMethod.forGrpcMethod(
-              WorkflowServiceGrpc.getDescribeBatchOperationMethod(), CallKind.READ);
+              WorkflowServiceGrpc.getDescribeBatchOperationMethod(), CallKind.FORWARDED_READ);
 
   private final WorkflowRouter router;
   private final ServerCalls calls;

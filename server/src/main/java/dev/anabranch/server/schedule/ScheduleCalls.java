@@ -58,12 +58,12 @@ public final class ScheduleCalls {
       WorkflowMethod.forGrpcMethod(
           WorkflowServiceGrpc.getDeleteScheduleMethod(), CallKind.CLIENT_WRITE);
   private static final WorkflowMethod<DescribeScheduleRequest, DescribeScheduleResponse> DESCRIBE =
-      WorkflowMethod.forGrpcMethod(WorkflowServiceGrpc.getDescribeScheduleMethod(), CallKind.READ);
+      WorkflowMethod.forGrpcMethod(WorkflowServiceGrpc.getDescribeScheduleMethod(), CallKind.FORWARDED_READ);
   private static final WorkflowMethod<
           ListScheduleMatchingTimesRequest, ListScheduleMatchingTimesResponse>
       LIST_TIMES =
           WorkflowMethod.forGrpcMethod(
-              WorkflowServiceGrpc.getListScheduleMatchingTimesMethod(), CallKind.READ);
+              WorkflowServiceGrpc.getListScheduleMatchingTimesMethod(), CallKind.FORWARDED_READ);
 
   private final NamespaceDirectory directory;
   private final WorkflowRouter router;

@@ -1,5 +1,12 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
+import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.workflowservice.v1.DescribeScheduleRequest;
+import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import io.temporal.api.common.v1.Payloads;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +34,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ForwardedReadCasesTest extends ThreeSiteFixture {
   ForwardedReadCasesTest() {
     super(OPTIONS.withSettings(SettingsUpdate.newBuilder().setForwardWrites(true)));
+  }
+
+  /** An SDK's update of a schedule writes back the description, including its paused state. */
+  @Test
+  void descriptionOfAScheduleShowsAnAcknowledgedPause() {
+    ScenarioClient client = west.getClient();
+    client.call(
+        WorkflowServiceGrpc.getCreateScheduleMethod(),
+        scenario.getRequests().createSchedule("nightly", Payloads.getDefaultInstance(), Duration.ofDays(1), 1));
+    scenario.awaitReplication();
+    east.holdReplication();
+    client.call(
+        WorkflowServiceGrpc.getPatchScheduleMethod(),
+        PatchScheduleRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setScheduleId("nightly")
+            .setPatch(SchedulePatch.newBuilder().setPause("audit"))
+            .build());
+
+    DescribeScheduleResponse description =
+        client.call(
+            WorkflowServiceGrpc.getDescribeScheduleMethod(),
+            DescribeScheduleRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setScheduleId("nightly")
+                .build());
+
+    assertThat(description.getSchedule().getState().getPaused()).isTrue();
   }
 
   @ParameterizedTest
