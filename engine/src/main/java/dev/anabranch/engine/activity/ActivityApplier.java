@@ -132,7 +132,9 @@ public final class ActivityApplier {
           if (modified.hasPause()) {
             activity.setPause(modified.getPause());
           } else if (modified.getUnpause()) {
-            activity.clearPause();
+            activity
+                .clearPause()
+                .setScheduledTimeMillis(activity.getScheduledTimeMillis() + modified.getPausedMillis());
           }
           if (modified.hasOptions()) {
             ActivityOptionsCodec.replaceOptions(activity, modified.getOptions());

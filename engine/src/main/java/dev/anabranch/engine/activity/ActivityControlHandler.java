@@ -195,6 +195,10 @@ public final class ActivityControlHandler {
 
   private static void appendChange(
       Decision decision, PendingActivity activity, ActivityModified.Builder change) {
+    if (change.getUnpause() && activity.hasPause()) {
+      long pauseTimeMillis = Times.toMillis(activity.getPause().getPauseTime());
+      change.setPausedMillis(Math.max(0, decision.getTimeMillis() - pauseTimeMillis));
+    }
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setActivityModified(change.setScheduledEventId(activity.getScheduledEventId())));

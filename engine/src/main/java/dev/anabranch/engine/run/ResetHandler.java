@@ -1,5 +1,10 @@
 package dev.anabranch.engine.run;
 
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.protocol.FormatVersions;
+import java.util.Objects;
+import dev.anabranch.protocol.state.PendingUpdate;
+import io.temporal.api.update.v1.Request;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_UPDATE;
@@ -90,7 +95,7 @@ public final class ResetHandler {
         inheritedCount,
         request.getRequestId(),
         request.getReason(),
-        includesUpdates(request));
+        listExcludedUpdateIds(decision, request, base, skippedEvents));
     reapplyEvents(decision, request, skippedEvents);
     for (PostResetOperation operation : request.getPostResetOperationsList()) {
       var update = operation.getUpdateWorkflowOptions();
@@ -111,8 +116,52 @@ public final class ResetHandler {
     return decision.getRun().getRunId();
   }
 
-  /** Returns whether {@code request} carries {@code event} over to the new run. */
-  public static boolean isReapplied(ResetWorkflowExecutionRequest request, HistoryEvent event) {
+  /** Returns the updates whose IDs can be used again, or null if that applies to all. */
+  private static @Nullable List<String> listExcludedUpdateIds(
+      Decision decision,
+      ResetWorkflowExecutionRequest request,
+      ResetBase base,
+      List<HistoryEvent> skippedEvents) {
+    if (includesUpdates(request)) {
+      return List.of();
+    }
+    if (!base.reachesCurrentRun()
+        || decision.getContext().formatVersion() < FormatVersions.VERSION_3) {
+      return null;
+    }
+    return Stream.concat(
+            skippedEvents.stream()
+                .map(Updates::findRequest)
+                .filter(Objects::nonNull)
+                .map(update -> update.getMeta().getUpdateId()),
+            decision.getRun().getUpdatesList().stream()
+                .filter(update -> update.getAcceptedEventId() == 0)
+                .map(PendingUpdate::getUpdateId))
+        .toList();
+  }
+
+  /** Returns whether {@code request} reads {@code event} if that follows the reset point. */
+  public static boolean isRequiredAfterResetPoint(
+      ResetWorkflowExecutionRequest request, HistoryEvent event) {
+    return isReapplied(request, event) || Updates.findRequest(event) != null;
+  }
+
+  /** Returns {@code event} of a later run, with only the ID of an update that is excluded. */
+  public static HistoryEvent trimLaterEvent(
+      ResetWorkflowExecutionRequest request, HistoryEvent event) {
+    Request update = Updates.findRequest(event);
+    if (update == null || includesUpdates(request)) {
+      return event;
+    }
+    HistoryEvent.Builder trimmed = HistoryEvent.newBuilder();
+    trimmed
+        .getWorkflowExecutionUpdateAdmittedEventAttributesBuilder()
+        .getRequestBuilder()
+        .setMeta(update.getMeta());
+    return trimmed.build();
+  }
+
+  private static boolean isReapplied(ResetWorkflowExecutionRequest request, HistoryEvent event) {
     return OverrideHandler.isOverrideChange(event)
         || (includesSignals(request) && event.hasWorkflowExecutionSignaledEventAttributes())
         || (includesUpdates(request) && Updates.findRequest(event) != null);
@@ -122,7 +171,7 @@ public final class ResetHandler {
   public static boolean isRequired(ResetWorkflowExecutionRequest request, HistoryEvent event) {
     long finishEventId = request.getWorkflowTaskFinishEventId();
     return event.getEventId() < finishEventId
-        || isReapplied(request, event)
+        || isRequiredAfterResetPoint(request, event)
         || (EventReferences.isChildOutcome(event)
             && EventReferences.getInitiatingEventId(event) < finishEventId);
   }
@@ -162,7 +211,7 @@ public final class ResetHandler {
         inheritedCount,
         run.getOrigin().getRequestId(),
         reason,
-        /* keepsUpdates= */ true);
+        /* excludedUpdateIds= */ List.of());
     reapplyEvents(
         decision,
         ResetWorkflowExecutionRequest.getDefaultInstance(),
@@ -216,7 +265,7 @@ public final class ResetHandler {
       int inheritedCount,
       String requestId,
       String reason,
-      boolean keepsUpdates) {
+      @Nullable List<String> excludedUpdateIds) {
     if (Suspensions.isSuspended(decision.getState())
         || Suspensions.isSuspended(decision.getState(), Suspensions.getStartId(baseRun))) {
       throw new ApiException(
@@ -233,14 +282,14 @@ public final class ResetHandler {
     }
     List<PendingChild> abandonedChildren = terminateCurrentRun(decision, baseRun, reason);
     String runId = decision.generateUuid();
-    decision.appendRecord(
-        TransitionRecord.newBuilder()
-            .setRunStarted(
-                createOrigin(decision, baseRun, runId, requestId)
-                    .addAllEarlierOriginRunIds(
-                        keepsUpdates ? Updates.listOriginRunIds(baseRun) : List.of())
-                    .setBaseRunId(baseRun.getRunId())
-                    .setBaseEventId(inheritedEvents.size())));
+    RunStarted.Builder origin =
+        createOrigin(decision, baseRun, runId, requestId)
+            .setBaseRunId(baseRun.getRunId())
+            .setBaseEventId(inheritedEvents.size());
+    if (excludedUpdateIds != null) {
+      Updates.inheritUpdateIds(origin, baseRun, excludedUpdateIds);
+    }
+    decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
     for (HistoryEvent event : inheritedEvents) {
       decision.appendRecord(TransitionRecord.newBuilder().setInheritedEvent(event));
     }

@@ -1,5 +1,6 @@
 package dev.anabranch.engine.update;
 
+import dev.anabranch.engine.state.Fingerprints;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ADMITTED;
 import static io.temporal.api.enums.v1.UpdateAdmittedEventOrigin.UPDATE_ADMITTED_EVENT_ORIGIN_REAPPLY;
 
@@ -28,6 +29,8 @@ public final class Updates {
   static final int MAX_IN_FLIGHT_COUNT = 10;
   static final int MAX_TOTAL_COUNT = 2_000;
   private static final int MAX_ORIGIN_COUNT = 32;
+
+  private static final int MAX_EXCLUDED_COUNT = 2_000;
 
   private Updates() {}
 
@@ -119,14 +122,39 @@ public final class Updates {
   public static List<String> listInputIds(RunState run, String updateId) {
     return listOriginRunIds(run).stream()
         .map(originRunId -> InputIds.forUpdate(originRunId, updateId))
+        .filter(id -> !run.getOrigin().getExcludedUpdateHashesList().contains(hashInputId(id)))
         .toList();
+  }
+
+  /**
+   * Makes the reset run {@code origin} recognize the updates of the chain of {@code baseRun}, except
+   * {@code excludedUpdateIds}. With too many of those, it recognizes none.
+   */
+  public static void inheritUpdateIds(
+      RunStarted.Builder origin, RunState baseRun, List<String> excludedUpdateIds) {
+    List<Long> hashes =
+        Stream.concat(
+                baseRun.getOrigin().getExcludedUpdateHashesList().stream(),
+                excludedUpdateIds.stream()
+                    .flatMap(updateId -> listInputIds(baseRun, updateId).stream())
+                    .map(Updates::hashInputId))
+            .distinct()
+            .limit(MAX_EXCLUDED_COUNT + 1)
+            .toList();
+    if (hashes.size() <= MAX_EXCLUDED_COUNT) {
+      origin.addAllEarlierOriginRunIds(listOriginRunIds(baseRun)).addAllExcludedUpdateHashes(hashes);
+    }
+  }
+
+  private static long hashInputId(String inputId) {
+    return Fingerprints.putString(Fingerprints.createHasher(), inputId).hash().asLong();
   }
 
   /**
    * Returns the runs from which the input IDs of the updates of {@code run} and its predecessors
    * derive.
    */
-  public static List<String> listOriginRunIds(RunState run) {
+  private static List<String> listOriginRunIds(RunState run) {
     RunStarted origin = run.getOrigin();
     return Stream.concat(
             Stream.of(origin.getLineage().getOriginRunId()),

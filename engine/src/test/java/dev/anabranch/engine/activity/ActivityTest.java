@@ -181,10 +181,11 @@ class ActivityTest {
   }
 
   @Test
-  void timesOutAPausedActivityOnlyAfterItsUnpause() {
+  void excludesAPauseFromTheScheduleToCloseTimeout() {
     branch.completeTask(
         scheduleActivity(
             "book", activity -> activity.setScheduleToCloseTimeout(Times.toDuration(4_000))));
+    branch.advanceTime(1_000);
     var pause = PauseActivityRequest.newBuilder().setId("book").build();
     branch.execute(decision -> ActivityControlHandler.pauseActivities(decision, pause));
     branch.advanceTime(60_000);
@@ -192,8 +193,10 @@ class ActivityTest {
 
     var unpause = UnpauseActivityRequest.newBuilder().setId("book").build();
     branch.execute(decision -> ActivityControlHandler.unpauseActivities(decision, unpause));
-    branch.advanceTime(0);
+    branch.advanceTime(2_999);
+    assertThat(branch.getRun().getActivitiesCount()).isOne();
 
+    branch.advanceTime(1);
     assertThat(branch.getEventTypes(6)).startsWith("ActivityTaskTimedOut");
   }
 

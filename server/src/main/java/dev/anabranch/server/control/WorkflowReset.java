@@ -73,12 +73,13 @@ final class WorkflowReset {
     if (history.run().getStatus() != WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW) {
       return completedFuture(history);
     }
-    return readRun(nextRunId, event -> ResetHandler.isReapplied(request, event))
+    return readRun(nextRunId, event -> ResetHandler.isRequiredAfterResetPoint(request, event))
         .thenCompose(
             next -> {
               next.events().stream()
-                  .filter(event -> ResetHandler.isReapplied(request, event))
-                  .forEach(this::addLaterEvent);
+                  .filter(event -> ResetHandler.isRequiredAfterResetPoint(request, event))
+.map(event -> ResetHandler.trimLaterEvent(request, event))
+.forEach(this::addLaterEvent);
               return readLaterRuns(next);
             });
   }

@@ -1,5 +1,9 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
+import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_UPDATE;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,6 +80,52 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
     assertThat(sendUpdate(east).getOutcome().hasSuccess()).isTrue();
 
     assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+  }
+
+  @Test
+  void resetThatExcludesUpdatesRemembersOneBeforeItsResetPoint() {
+    startReplicatedWithWorker(STEPS);
+    sendUpdate(east);
+    continueAsNew(east);
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    resetWithoutUpdates(getCurrentRunId(east));
+
+    assertThat(sendUpdate(east).getOutcome().hasSuccess()).isTrue();
+
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateThatAResetExcludedRunsAgainOnce(boolean isInLaterRun) {
+    startReplicatedWithWorker(STEPS);
+    String firstRunId = getCurrentRunId(east);
+    if (isInLaterRun) {
+      continueAsNew(east);
+    }
+    sendUpdate(east);
+    resetWithoutUpdates(firstRunId);
+
+    sendUpdate(east);
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).hasSize(1);
+
+    continueAsNew(east);
+    sendUpdate(east);
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+  }
+
+  /** Resets {@code runId} to its first workflow task, and reapplies no signal either. */
+  private void resetWithoutUpdates(String runId) {
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 4)
+                .toBuilder()
+                .addResetReapplyExcludeTypes(RESET_REAPPLY_EXCLUDE_TYPE_UPDATE)
+                .addResetReapplyExcludeTypes(RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL)
+                .build());
   }
 
   private UpdateWorkflowExecutionResponse sendUpdate(SimulatedSite site) {
