@@ -134,7 +134,8 @@ public final class ActivityApplier {
           } else if (modified.getUnpause()) {
             activity
                 .clearPause()
-                .setScheduledTimeMillis(activity.getScheduledTimeMillis() + modified.getPausedMillis());
+                .setScheduledTimeMillis(
+                    activity.getScheduledTimeMillis() + modified.getPausedMillis());
           }
           if (modified.hasOptions()) {
             ActivityOptionsCodec.replaceOptions(activity, modified.getOptions());

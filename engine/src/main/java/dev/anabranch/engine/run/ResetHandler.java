@@ -1,10 +1,5 @@
 package dev.anabranch.engine.run;
 
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.protocol.FormatVersions;
-import java.util.Objects;
-import dev.anabranch.protocol.state.PendingUpdate;
-import io.temporal.api.update.v1.Request;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_UPDATE;
@@ -31,7 +26,9 @@ import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Lineage;
 import dev.anabranch.protocol.transition.RunStarted;
@@ -39,11 +36,14 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.failure.v1.ResetWorkflowFailureInfo;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.update.v1.Request;
 import io.temporal.api.workflow.v1.PostResetOperation;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a new run from a prefix of an earlier run's history.

@@ -1,10 +1,10 @@
 package dev.anabranch.engine.update;
 
-import dev.anabranch.engine.state.Fingerprints;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ADMITTED;
 import static io.temporal.api.enums.v1.UpdateAdmittedEventOrigin.UPDATE_ADMITTED_EVENT_ORIGIN_REAPPLY;
 
 import com.google.protobuf.Any;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
@@ -127,8 +127,8 @@ public final class Updates {
   }
 
   /**
-   * Makes the reset run {@code origin} recognize the updates of the chain of {@code baseRun}, except
-   * {@code excludedUpdateIds}. With too many of those, it recognizes none.
+   * Makes the reset run {@code origin} recognize the updates of the chain of {@code baseRun},
+   * except {@code excludedUpdateIds}. With too many of those, it recognizes none.
    */
   public static void inheritUpdateIds(
       RunStarted.Builder origin, RunState baseRun, List<String> excludedUpdateIds) {
@@ -142,7 +142,9 @@ public final class Updates {
             .limit(MAX_EXCLUDED_COUNT + 1)
             .toList();
     if (hashes.size() <= MAX_EXCLUDED_COUNT) {
-      origin.addAllEarlierOriginRunIds(listOriginRunIds(baseRun)).addAllExcludedUpdateHashes(hashes);
+      origin
+          .addAllEarlierOriginRunIds(listOriginRunIds(baseRun))
+          .addAllExcludedUpdateHashes(hashes);
     }
   }
 

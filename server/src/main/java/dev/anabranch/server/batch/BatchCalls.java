@@ -11,6 +11,7 @@ import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.LeaderCall;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
@@ -48,10 +49,7 @@ public final class BatchCalls {
     this.router = workflowApi.getRouter();
     this.calls = calls;
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
-    endpoint.register(
-        START,
-        (call, request) ->
-            call.makeDecision(decision -> BatchJobs.startBatch(decision, request, call.isRetry())));
+    endpoint.register(START, this::createJob);
     endpoint.register(
         STOP,
         (call, _) -> call.makeDecision(decision -> BatchJobs.stopBatch(decision, call.isRetry())));
@@ -97,6 +95,19 @@ public final class BatchCalls {
         .countRuns()
         .thenCompose(
             _ -> routeCall(START, request.getNamespace(), request.getJobId(), request, context));
+  }
+
+  /** The cutoff is stored with the start, because the first step can run at any later time. */
+  private CompletableFuture<StartBatchOperationResponse> createJob(
+      LeaderCall call, StartBatchOperationRequest request) {
+    return new BatchTargets(calls, request)
+        .readNewestStartTimeMillis()
+        .thenComposeAsync(
+            newestMillis ->
+                call.makeDecision(
+                    decision ->
+                        BatchJobs.startBatch(decision, request, newestMillis, call.isRetry())),
+            call.getPartition().getSession().getLoop());
   }
 
   private CompletableFuture<ListBatchOperationsResponse> listBatches(

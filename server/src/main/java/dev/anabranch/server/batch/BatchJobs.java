@@ -43,7 +43,10 @@ public final class BatchJobs {
    * retained.
    */
   static StartBatchOperationResponse startBatch(
-      Decision decision, StartBatchOperationRequest request, boolean isRetry) {
+      Decision decision,
+      StartBatchOperationRequest request,
+      long newestStartTimeMillis,
+      boolean isRetry) {
     Job existing = Job.findInRun(decision.getRun());
     if (isRetry && existing != null && existing.definition().getBatch().equals(request)) {
       return StartBatchOperationResponse.getDefaultInstance();
@@ -70,6 +73,7 @@ public final class BatchJobs {
         BatchProgress.newBuilder()
             .setState(BATCH_OPERATION_STATE_RUNNING)
             .setStartTimeMillis(decision.getTimeMillis())
+            .setMaxStartTimeMillis(Math.max(decision.getTimeMillis(), newestStartTimeMillis))
             .build(),
         0);
     JobRuns.checkSize(decision);

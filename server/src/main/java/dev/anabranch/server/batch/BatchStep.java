@@ -50,6 +50,10 @@ public final class BatchStep implements JobStep {
         .updateWorkflow(
             key,
             update -> {
+              if (update.hasPartialTail()) {
+                throw new ApiException(
+                    Code.UNAVAILABLE, "The old site's progress of this batch is still arriving.");
+              }
               update.getDecision().claimVersion();
               return BatchJobs.loadOpenJob(update.getDecision().getRun());
             })
@@ -80,15 +84,15 @@ public final class BatchStep implements JobStep {
         progress.getTotalCount() == 0
             ? targets.countRuns()
             : CompletableFuture.completedFuture(progress.getTotalCount());
-    CompletableFuture<Long> maxStartTimeMillis =
-        progress.getMaxStartTimeMillis() == 0
-            ? targets.readMaxStartTimeMillis(progress.getStartTimeMillis())
-            : CompletableFuture.completedFuture(progress.getMaxStartTimeMillis());
+    // A site of an earlier release stores no cutoff.
+    long cutoffMillis = Math.max(progress.getMaxStartTimeMillis(), progress.getStartTimeMillis());
     return totalCount
-        .thenCombine(
-            maxStartTimeMillis,
-            (count, millis) ->
-                progress.toBuilder().setTotalCount(count).setMaxStartTimeMillis(millis).build())
+        .thenApply(
+            count ->
+                progress.toBuilder()
+                    .setTotalCount(count)
+                    .setMaxStartTimeMillis(cutoffMillis)
+                    .build())
         .thenCompose(
             initialized ->
                 targets
@@ -110,14 +114,23 @@ public final class BatchStep implements JobStep {
   private CompletableFuture<BatchProgress> applyToPage(
       Job job, BatchProgress progress, BatchTargets.Page page) {
     return Futures.collectAll(
-            page.targets().stream().map(target -> applyToTarget(job, target)).toList())
+            page.targets().stream()
+                .map(target -> applyToTarget(job, target, progress.getMaxStartTimeMillis()))
+                .toList())
         .thenApply(outcomes -> addPage(progress, page, outcomes));
   }
 
   /** As in Temporal, a run that is gone counts as completed. */
-  private CompletableFuture<Outcome> applyToTarget(Job job, BatchTarget target) {
-    return new BatchOperations(calls, job.definition().getBatch())
-        .applyToTarget(target, deriveRequestId(job, target))
+  private CompletableFuture<Outcome> applyToTarget(Job job, BatchTarget target, long cutoffMillis) {
+    StartBatchOperationRequest batch = job.definition().getBatch();
+    String requestId = deriveRequestId(job, target);
+    return new BatchTargets(calls, batch)
+        .resolveTarget(target, cutoffMillis)
+        .thenCompose(
+            run ->
+                new BatchOperations(calls, batch)
+                    .applyToTarget(run, requestId)
+                    .thenApply(_ -> true))
         .thenApply(_ -> Outcome.COMPLETED)
         .exceptionally(
             failure -> {

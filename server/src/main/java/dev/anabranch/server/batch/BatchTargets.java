@@ -3,6 +3,7 @@ package dev.anabranch.server.batch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.BatchProgress;
@@ -14,6 +15,7 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsResponse;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -48,14 +50,8 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
         .thenApply(CountWorkflowExecutionsResponse::getCount);
   }
 
-  /**
-   * Returns a start time that no existing run exceeds. It comes from the newest run, because the
-   * wall clock of that run's node can be ahead of {@code batchStartTimeMillis}.
-   */
-  CompletableFuture<Long> readMaxStartTimeMillis(long batchStartTimeMillis) {
-    if (batch.getVisibilityQuery().isEmpty()) {
-      return completedFuture(batchStartTimeMillis);
-    }
+  /** The wall clock of the newest run's node can be ahead of that of the batch. */
+  CompletableFuture<Long> readNewestStartTimeMillis() {
     return calls
         .callMethod(
             WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
@@ -67,7 +63,49 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
             list ->
                 list.getExecutionsList().stream()
                     .map(run -> Times.toMillis(run.getStartTime()))
-                    .reduce(batchStartTimeMillis, Math::max));
+                    .reduce(0L, Math::max));
+  }
+
+  /**
+   * Returns {@code target} with a run ID. Fails with {@code NOT_FOUND} if the request names only
+   * its workflow ID, and the current chain of that ID started after {@code cutoffMillis}.
+   */
+  CompletableFuture<BatchTarget> resolveTarget(BatchTarget target, long cutoffMillis) {
+    if (!target.getExecution().getRunId().isEmpty()) {
+      return completedFuture(target);
+    }
+    return calls
+        .describeRun(batch.getNamespace(), target.getExecution())
+        .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo)
+        .thenCompose(
+            run ->
+                isLaterChain(run, cutoffMillis)
+                    .thenApply(
+                        isLater -> {
+                          if (isLater) {
+                            throw Errors.createNotFound("The workflow started after the batch.");
+                          }
+                          return createTarget(run);
+                        }));
+  }
+
+  private CompletableFuture<Boolean> isLaterChain(WorkflowExecutionInfo run, long cutoffMillis) {
+    boolean isLaterRun = Times.toMillis(run.getStartTime()) > cutoffMillis;
+    if (!isLaterRun || run.getFirstRunId().equals(run.getExecution().getRunId())) {
+      return completedFuture(isLaterRun);
+    }
+    return calls
+        .describeRun(
+            batch.getNamespace(),
+            Runs.toExecution(run.getExecution().getWorkflowId(), run.getFirstRunId()))
+        .thenApply(
+            first -> Times.toMillis(first.getWorkflowExecutionInfo().getStartTime()) > cutoffMillis)
+        .exceptionally(
+            failure -> {
+              // Retention removes the first run of an old chain.
+              ServerCalls.requirePermanentFailure(failure);
+              return false;
+            });
   }
 
   /**

@@ -78,8 +78,8 @@ final class WorkflowReset {
             next -> {
               next.events().stream()
                   .filter(event -> ResetHandler.isRequiredAfterResetPoint(request, event))
-.map(event -> ResetHandler.trimLaterEvent(request, event))
-.forEach(this::addLaterEvent);
+                  .map(event -> ResetHandler.trimLaterEvent(request, event))
+                  .forEach(this::addLaterEvent);
               return readLaterRuns(next);
             });
   }

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class CallContext {
   private static final Duration MAX_REPLY_MARGIN = Duration.ofMillis(500);
 
-  /** Temporal's Core library retries for 10 s from the start of a call. A shutdown takes 2 s of that. */
+  /**
+   * Temporal's Core library retries for 10 s from the start of a call. A shutdown takes 2 s of
+   * that.
+   */
   private static final Duration MAX_RETRIED_CALL_AGE = Duration.ofSeconds(6);
 
   private final NodeClock clock;

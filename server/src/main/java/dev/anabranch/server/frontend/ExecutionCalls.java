@@ -1,6 +1,5 @@
 package dev.anabranch.server.frontend;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.engine.state.WorkflowLimits;
@@ -175,7 +174,11 @@ final class ExecutionCalls {
         .orElseGet(
             () ->
                 reader.readRun(
-                    WorkflowMethods.GET_HISTORY, key, request.getExecution().getRunId(), request, context));
+                    WorkflowMethods.GET_HISTORY,
+                    key,
+                    request.getExecution().getRunId(),
+                    request,
+                    context));
   }
 
   private CompletableFuture<ByteString> getHistory(

@@ -1,6 +1,5 @@
 package dev.anabranch.server.matching;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.transport.NodeId;
@@ -10,15 +9,16 @@ import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
  * Makes a worker drop a cached run, and then starts the run's task for that same worker. The leader
  * asks for this by returning an eviction task instead of starting the real one. Thread-safe.
  *
- * <p>Safety: a worker gets an eviction epoch only by failing an eviction task, and it does that only when the run has left its cache (see {@link EvictionTaskKind}).
- * Without the epoch the leader starts nothing, so a lost task or confirmation only causes another
- * eviction.
+ * <p>Safety: a worker gets an eviction epoch only by failing an eviction task, and it does that
+ * only when the run has left its cache (see {@link EvictionTaskKind}). Without the epoch the leader
+ * starts nothing, so a lost task or confirmation only causes another eviction.
  */
 public final class CacheEvictions {
   private static final String TOKEN_PREFIX = "cache-eviction/";

@@ -1,6 +1,5 @@
 package dev.anabranch.server.matching;
 
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import com.google.protobuf.ByteString;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.EventType;
@@ -8,6 +7,7 @@ import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowTaskScheduledEventAttributes;
 import io.temporal.api.history.v1.WorkflowTaskStartedEventAttributes;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 
 /**
@@ -51,7 +51,8 @@ enum EvictionTaskKind {
   static final GetWorkflowExecutionHistoryResponse HISTORY_BEFORE_GAP =
       GetWorkflowExecutionHistoryResponse.newBuilder()
           .setHistory(
-              History.newBuilder().addEvents(HISTORY_AFTER_GAP.getEvents(0).toBuilder().setEventId(1)))
+              History.newBuilder()
+                  .addEvents(HISTORY_AFTER_GAP.getEvents(0).toBuilder().setEventId(1)))
           .build();
 
   EvictionTaskKind getAlternative() {

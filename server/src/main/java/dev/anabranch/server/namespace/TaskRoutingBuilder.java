@@ -1,12 +1,9 @@
 package dev.anabranch.server.namespace;
 
-import java.util.function.Function;
-import com.google.protobuf.Timestamp;
-import java.util.stream.Stream;
-import java.time.Duration;
-import com.google.protobuf.util.Timestamps;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.protocol.versioning.QueueRouting;
 import dev.anabranch.protocol.versioning.TaskRouting;
@@ -15,6 +12,7 @@ import io.temporal.api.deployment.v1.RoutingConfig;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersionInfo;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersionInfo.VersionTaskQueueInfo;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -22,6 +20,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Derives the routing of each task queue from a namespace's worker deployments. */
 public final class TaskRoutingBuilder {
@@ -32,7 +32,10 @@ public final class TaskRoutingBuilder {
 
   private TaskRoutingBuilder() {}
 
-  /** A queue that is in several deployments has the current version that was set last, and the ramp that was set last. */
+  /**
+   * A queue that is in several deployments has the current version that was set last, and the ramp
+   * that was set last.
+   */
   static TaskRouting buildRouting(Collection<WorkerDeploymentRecord> deployments, long nowMillis) {
     TaskRoutingBuilder builder = new TaskRoutingBuilder();
     List<WorkerDeploymentRecord> sortedDeployments =

@@ -1,7 +1,5 @@
 package dev.anabranch.server.namespace;
 
-import java.util.stream.Stream;
-import java.util.function.BinaryOperator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
@@ -29,6 +27,8 @@ import io.temporal.api.workflowservice.v1.UpdateWorkerDeploymentVersionMetadataR
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /** Validates and applies one command on a worker deployment. */
 public final class WorkerDeploymentEditor {
@@ -93,7 +93,10 @@ public final class WorkerDeploymentEditor {
     }
     Map<String, WorkerDeploymentRecord> deployments =
         new TreeMap<>(settings.getWorkerDeploymentsMap());
-    return settings.setTaskRouting(TaskRoutingBuilder.buildRouting(deployments.values(), Timestamps.toMillis(now))).build();
+    return settings
+        .setTaskRouting(
+            TaskRoutingBuilder.buildRouting(deployments.values(), Timestamps.toMillis(now)))
+        .build();
   }
 
   private void registerQueue(QueueRegistration registration) {
@@ -208,7 +211,9 @@ public final class WorkerDeploymentEditor {
           .setRampingVersionChangedTime(getRoutingTime());
       Fields.copyIfSet(getCommandVersion(), routing::setRampingDeploymentVersion);
     }
-    routing.setRampingVersionPercentage(percentage).setRampingVersionPercentageChangedTime(getRoutingTime());
+    routing
+        .setRampingVersionPercentage(percentage)
+        .setRampingVersionPercentageChangedTime(getRoutingTime());
     finishRoutingChange();
   }
 

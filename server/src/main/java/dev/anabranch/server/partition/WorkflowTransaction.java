@@ -75,10 +75,14 @@ public final class WorkflowTransaction {
     if (entry.hasSalvageableSteps()) {
       SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey());
     }
-    if (SalvageHandler.canPostponeSteps(decision)
-        && gate.hasPartialTail(getKey().namespaceId(), entry.getTree().getSegments())) {
+    if (SalvageHandler.canPostponeSteps(decision) && hasPartialTail()) {
       SalvageHandler.postponeSteps(decision);
     }
+  }
+
+  /** Returns whether the workflow has transitions of a stranded tail that is still arriving. */
+  public boolean hasPartialTail() {
+    return gate.hasPartialTail(getKey().namespaceId(), entry.getTree().getSegments());
   }
 
   /**

@@ -58,7 +58,8 @@ public final class ScheduleCalls {
       WorkflowMethod.forGrpcMethod(
           WorkflowServiceGrpc.getDeleteScheduleMethod(), CallKind.CLIENT_WRITE);
   private static final WorkflowMethod<DescribeScheduleRequest, DescribeScheduleResponse> DESCRIBE =
-      WorkflowMethod.forGrpcMethod(WorkflowServiceGrpc.getDescribeScheduleMethod(), CallKind.FORWARDED_READ);
+      WorkflowMethod.forGrpcMethod(
+          WorkflowServiceGrpc.getDescribeScheduleMethod(), CallKind.FORWARDED_READ);
   private static final WorkflowMethod<
           ListScheduleMatchingTimesRequest, ListScheduleMatchingTimesResponse>
       LIST_TIMES =

@@ -94,7 +94,7 @@ public final class ScheduleEdits {
     }
   }
 
-  /** Returns false if a later edit has superseded this one. */
+  /** Returns false if later edits have superseded all of this one. */
   private boolean applyEdit() {
     Job lastJob = Job.findInRun(decision.getRun());
     boolean isLatestUpdate =
@@ -150,7 +150,8 @@ public final class ScheduleEdits {
           state.getPaused(), state.getNotes(), lastJob.progress().getSchedule().getPauseOriginId());
     }
     schedule.getActionLimit().recordTakeover(decision);
-    return applyPatch(schedule, request.getInitialPatch(), request.getRequestId());
+    applyPatch(schedule, request.getInitialPatch(), request.getRequestId());
+    return true;
   }
 
   private boolean updateSchedule(ScheduleEditor schedule, UpdateScheduleRequest request) {
@@ -188,8 +189,7 @@ public final class ScheduleEdits {
       schedule.getDefinition().setMemo(request.getMemo());
     }
     schedule.saveSchedule(decision);
-    return edit.getKeepsPaused()
-        || schedule.isPaused() == request.getSchedule().getState().getPaused();
+    return true;
   }
 
   private static String getWorkflowIdPrefix(ScheduleOrBuilder schedule) {
@@ -208,8 +208,8 @@ public final class ScheduleEdits {
         isReinjected() ? limitOverlapPolicies(schedule, patch) : patch,
         requestId,
         edit.getTimeMillis());
-    if ((patch.hasTriggerImmediately() || patch.getBackfillRequestCount() > 0)
-        && isLatest(schedule.getProgress().getManualOriginId())) {
+    boolean hasActions = patch.hasTriggerImmediately() || patch.getBackfillRequestCount() > 0;
+    if (hasActions && isLatest(schedule.getProgress().getManualOriginId())) {
       schedule.getProgress().setManualOriginId(originId);
     }
     boolean pauses = patch.getUnpause().isEmpty();
@@ -221,7 +221,7 @@ public final class ScheduleEdits {
       }
     }
     schedule.saveSchedule(decision);
-    return notes.isEmpty() || schedule.isPaused() == pauses;
+    return hasActions || notes.isEmpty() || schedule.isPaused() == pauses;
   }
 
   private SchedulePatch limitOverlapPolicies(ScheduleEditor schedule, SchedulePatch patch) {

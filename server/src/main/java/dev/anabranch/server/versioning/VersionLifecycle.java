@@ -1,22 +1,22 @@
 package dev.anabranch.server.versioning;
 
-import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.protocol.versioning.QueueRouting;
-import dev.anabranch.protocol.FormatVersions;
-import dev.anabranch.server.namespace.TaskRoutingBuilder;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.versioning.VersionIds;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.versioning.QueueRegistration;
+import dev.anabranch.protocol.versioning.QueueRouting;
 import dev.anabranch.protocol.versioning.WorkerDeploymentRecord;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.PollRegistrar;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.namespace.TaskRoutingBuilder;
 import dev.anabranch.server.namespace.WorkerDeployments;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersionInfo;
@@ -101,7 +101,8 @@ final class VersionLifecycle implements PollRegistrar {
             .setRegisterQueue(
                 QueueRegistration.newBuilder().setName(queue.name()).setType(queue.getType()));
     boolean isFull =
-        WorkerDeployments.findVersionIndex(deployment, version.getBuildId()) < 0 && deployment.getVersionsCount() >= WorkerDeployments.MAX_VERSION_COUNT;
+        WorkerDeployments.findVersionIndex(deployment, version.getBuildId()) < 0
+            && deployment.getVersionsCount() >= WorkerDeployments.MAX_VERSION_COUNT;
     CompletableFuture<NamespaceRecord> deletion =
         isFull ? deleteOldestVersion(namespace, deployment, context) : completedFuture(namespace);
     Futures.forwardResult(

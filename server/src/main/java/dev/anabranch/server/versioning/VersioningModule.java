@@ -21,7 +21,8 @@ public record VersioningModule(
     DeploymentStore store =
         new DeploymentStore(failover.getDirectory(), failover.getDirectoryClient());
     Drainage drainage = new Drainage(pinnedRuns, clock);
-    VersionLifecycle lifecycle = new VersionLifecycle(store, drainage, workflowApi.getMatcher(), clock);
+    VersionLifecycle lifecycle =
+        new VersionLifecycle(store, drainage, workflowApi.getMatcher(), clock);
     RoutingPropagation propagation =
         new RoutingPropagation(transport, topology, failover.getDirectory());
     QueueDescriber queueDescriber = new QueueDescriber(workflowApi.getMatcher(), clock);

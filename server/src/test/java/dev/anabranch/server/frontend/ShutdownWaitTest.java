@@ -1,34 +1,34 @@
 package dev.anabranch.server.frontend;
 
-import java.time.Duration;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.net.InetSocketAddress;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import io.grpc.ManagedChannelBuilder;
-import java.util.List;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import org.junit.jupiter.api.BeforeEach;
-import io.grpc.ManagedChannel;
-import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
-import java.net.InetAddress;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import org.junit.jupiter.api.Timeout;
-import java.util.ArrayList;
-import dev.anabranch.cluster.runtime.ThreadedRuntime;
-import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
-import org.junit.jupiter.api.AutoClose;
-import io.grpc.Metadata;
-import io.temporal.api.workflowservice.v1.ListWorkersRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.server.frontend.grpc.GrpcListener;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.temporal.api.workflowservice.v1.ListWorkersRequest;
+import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
+import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A node that stops finishes the waits that their SDKs would not repeat. */
 @Timeout(60)
@@ -108,7 +108,9 @@ class ShutdownWaitTest {
             .queryWorkflow(QueryWorkflowRequest.getDefaultInstance());
     responses.add(pendingResponses.take());
     assertThatThrownBy(
-            () -> WorkflowServiceGrpc.newBlockingStub(channel).listWorkers(ListWorkersRequest.getDefaultInstance()))
+            () ->
+                WorkflowServiceGrpc.newBlockingStub(channel)
+                    .listWorkers(ListWorkersRequest.getDefaultInstance()))
         .hasMessageContaining("UNIMPLEMENTED");
     return query;
   }

@@ -1,6 +1,5 @@
 package dev.anabranch.server.namespace;
 
-import io.temporal.api.deployment.v1.RoutingConfig;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.versioning.WorkerDeploymentRecord;
+import io.temporal.api.deployment.v1.RoutingConfig;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersionInfo;
 import io.temporal.api.enums.v1.TaskQueueType;
 import java.util.List;
@@ -78,7 +78,9 @@ class TaskRoutingBuilderTest {
             addVersion(steps, "steps:a1", TASK_QUEUE_TYPE_ACTIVITY).getDeploymentVersion())
         .setRampingVersionPercentage(100)
         .setRevisionNumber(3);
-    getConfig(shipping).setCurrentVersionChangedTime(Timestamps.fromSeconds(4)).setRevisionNumber(4);
+    getConfig(shipping)
+        .setCurrentVersionChangedTime(Timestamps.fromSeconds(4))
+        .setRevisionNumber(4);
     v2.setFirstActivationTime(Timestamps.fromSeconds(2));
 
     assertThat(selectActivityTarget()).isEqualTo("steps:a1");
@@ -90,7 +92,8 @@ class TaskRoutingBuilderTest {
 
   private String selectActivityTarget() {
     return VersionRouter.selectTarget(
-        TaskRoutingBuilder.buildRouting(List.of(shipping.build(), steps.build()), /* nowMillis= */ 2_000),
+        TaskRoutingBuilder.buildRouting(
+            List.of(shipping.build(), steps.build()), /* nowMillis= */ 2_000),
         TASK_QUEUE_TYPE_ACTIVITY,
         QUEUE,
         "shipping:v2",

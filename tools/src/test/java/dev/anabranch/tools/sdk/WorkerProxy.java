@@ -1,10 +1,5 @@
 package dev.anabranch.tools.sdk;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.TimeUnit;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -22,6 +17,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -31,10 +27,14 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Connects one worker to one site at a time, and drops, delays or redirects chosen messages. */
 final class WorkerProxy implements AutoCloseable {
@@ -181,7 +181,8 @@ final class WorkerProxy implements AutoCloseable {
             && evictionHistoryDelay.isPositive()) {
           hasDelayedEvictionHistory = true;
           responseExecutor.set(
-              CompletableFuture.delayedExecutor(evictionHistoryDelay.toMillis(), TimeUnit.MILLISECONDS));
+              CompletableFuture.delayedExecutor(
+                  evictionHistoryDelay.toMillis(), TimeUnit.MILLISECONDS));
         }
         upstream.sendMessage(request);
         upstream.halfClose();

@@ -1,15 +1,15 @@
 package dev.anabranch.server.frontend.grpc;
 
-import java.util.List;
-import dev.anabranch.server.frontend.CallContext;
-import java.util.stream.Collectors;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.frontend.CallContext;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /**
  * The calls of a listener that have not been answered. Thread-safe.
@@ -32,8 +32,8 @@ final class OpenCalls {
   }
 
   /**
-   * Completes when the waits that their SDKs would not repeat have ended. If there are any, it fails
-   * the other waits, which would become as old meanwhile.
+   * Completes when the waits that their SDKs would not repeat have ended. If there are any, it
+   * fails the other waits, which would become as old meanwhile.
    */
   CompletableFuture<Void> drainOldWaits() {
     Map<Boolean, List<OpenCall>> waitsByAge =

@@ -1,11 +1,11 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.server.matching.CacheEvictions;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.anabranch.engine.state.RollbackTermination;
+import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.ledger.RunEvent;

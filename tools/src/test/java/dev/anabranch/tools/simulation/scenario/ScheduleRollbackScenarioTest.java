@@ -42,6 +42,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The actions and edits of a schedule that lie in east's lag window. */
 final class ScheduleRollbackScenarioTest {
@@ -264,6 +265,43 @@ final class ScheduleRollbackScenarioTest {
     assertThat(schedule.getState().getNotes()).isEqualTo("incident");
     assertThat(schedule.getState().getPaused()).isTrue();
     assertThat(schedule.getPolicies().getPauseOnFailure()).isTrue();
+  }
+
+  @Test
+  void strandedUpdateThatLosesOnlyItsPauseIsNotReportedAsDropped() {
+    strandEdits(
+        () ->
+            updateSchedule(
+                east,
+                each -> {
+                  each.getPoliciesBuilder().setPauseOnFailure(true);
+                  each.getStateBuilder().setPaused(true);
+                }));
+    patchSchedule(west, SchedulePatch.newBuilder().setUnpause("later"));
+    reconcileSites();
+
+    Schedule schedule = describeSchedule(west).getSchedule();
+    assertThat(schedule.getState().getPaused()).isFalse();
+    assertThat(schedule.getPolicies().getPauseOnFailure()).isTrue();
+    assertThat(listOutcomes()).containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A trigger whose workflow has completed is reported as dropped after a deletion",
+      withExceptions = AssertionError.class)
+  void completedTriggerOfADeletedScheduleIsNotReportedAsDropped() {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    cutReplication();
+    eastSite.startWorker();
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    west.failOverByForce();
+    deleteSchedule(west);
+    reconcileSites();
+
+    assertThat(listOutcomes()).doesNotContain(InputOutcome.INPUT_OUTCOME_DROPPED);
   }
 
   @Test

@@ -1,12 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
-import io.temporal.api.schedule.v1.SchedulePatch;
-import io.temporal.api.workflowservice.v1.DescribeScheduleRequest;
-import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
-import dev.anabranch.tools.simulation.scenario.ScenarioClient;
-import dev.anabranch.tools.simulation.scenario.Scenario;
-import io.temporal.api.common.v1.Payloads;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,8 +12,15 @@ import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.workflowservice.v1.DescribeScheduleRequest;
+import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +42,9 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     ScenarioClient client = west.getClient();
     client.call(
         WorkflowServiceGrpc.getCreateScheduleMethod(),
-        scenario.getRequests().createSchedule("nightly", Payloads.getDefaultInstance(), Duration.ofDays(1), 1));
+        scenario
+            .getRequests()
+            .createSchedule("nightly", Payloads.getDefaultInstance(), Duration.ofDays(1), 1));
     scenario.awaitReplication();
     east.holdReplication();
     client.call(

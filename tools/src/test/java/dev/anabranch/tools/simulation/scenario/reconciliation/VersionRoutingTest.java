@@ -1,16 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import io.temporal.api.workflowservice.v1.DescribeWorkerDeploymentVersionRequest;
-import io.temporal.api.enums.v1.WorkerVersioningMode;
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
-import io.temporal.api.enums.v1.CommandType;
-import io.temporal.api.common.v1.ActivityType;
-import dev.anabranch.tools.simulation.scenario.ScenarioClient;
-import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import com.google.protobuf.util.Durations;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
@@ -20,17 +9,27 @@ import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_AU
 import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_PINNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.util.Durations;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.SimulatedWorker;
 import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
+import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.WorkerVersioningMode;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeWorkerDeploymentVersionRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -137,7 +136,8 @@ class VersionRoutingTest extends VersioningFixture {
     setCurrentVersion("1");
     startWorkflow(WORKFLOW_ID);
     worker.kill();
-    var options = WorkerDeploymentOptions.newBuilder()
+    var options =
+        WorkerDeploymentOptions.newBuilder()
             .setDeploymentName(REQUESTS.deploymentName())
             .setBuildId("2")
             .setWorkerVersioningMode(WorkerVersioningMode.WORKER_VERSIONING_MODE_VERSIONED);

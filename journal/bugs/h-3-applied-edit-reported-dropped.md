@@ -1,0 +1,8 @@
+# Schedule edits that took effect were reported as dropped
+
+- **Found by:** an independent tester's (a model's) record of requests
+- **Cause:** A re-injected update or patch counted as dropped if a later edit had superseded its paused state, although the rest of it applied.
+- **Fix:** Only an edit that is wholly superseded is dropped.
+- **Remains:** A trigger or backfill whose workflow completed at the old site is listed as dropped if the schedule was deleted meanwhile. The
+  re-injection cannot see that workflow, which is in another partition.
+- **Test:** `ScheduleRollbackScenarioTest.strandedUpdateThatLosesOnlyItsPauseIsNotReportedAsDropped`
