@@ -3,9 +3,10 @@
 - **Found by** an independent tester (a model), in the fix of storage-2.
 - **Symptom.** With one node's syncs hanging, the restart of another stopped partitions. Killing the hung node did not help.
 - **Cause.** It answered heartbeats, so it was not absent, but it could not store the vote that the election needed.
-- **Fix.** A follower reports a sync of 5 s, and the leader then excludes it. A leader with such a sync hands leadership over.
-- **Tests.** `OldDiskTest`: `resumesAfterRestartWhileDiskOfAnotherNodeHangs` and `idleGroupResumesAfterRestartWhileDiskOfAnotherNodeHangs`.
-- **Idle groups.** The first fix missed them for two reasons. A leader noticed its own stall only while entries committed without it. The detector also watched
-  the unsynced bytes, of which a virtual disk has none while an idle node's sync blocks. It now times the disk heartbeats, once per node.
-  Keeping the stall across idle ticks had not helped.
-- **Cost.** Such a node cannot replace another that fails, until its syncs are faster.
+- **Fix.** After a sync of 5 s, a voter compares its durable log with the candidate's, and sends its vote unsynced. A majority must still store theirs.
+- **Tests.** `OldDiskTest`: `resumesAfterRestartWhileDiskOfAnotherNodeHangs`, `idleGroupResumesAfterRestartWhileDiskOfAnotherNodeHangs` and
+  `resumesWhenDiskRecoversFromHangDuringWhichAnotherNodeDied`.
+- **First fix, removed.** The leader excluded a voter whose disk hung. If another node then failed, the group waited for that one even after the disk had
+  recovered. The random simulator showed this as the loss of one site that left the global group without a leader.
+- **Idle groups.** The detector watched the unsynced bytes, of which a virtual disk has none while an idle node's sync blocks. It now times the disk heartbeats.
+- **Cost.** A node whose disk hangs is still needed if it fails while another is restarting.

@@ -8,4 +8,8 @@
 - **Tests.** `ReturningNodeTest`: `emptyFoundersJoinTheSiteThatLivesOnOtherNodes` and `nodesOfASecondFoundingHaltWhenTheyReachTheSite`.
 - **What remains.** Empty founders that are also cut off from every live node have the files, disks and messages of a first start, so they found a
   site, and halt only when the cut ends. Only a mandatory `init` command could exclude that, and it would break every documented first start.
+  `isolatedEmptyFoundersFoundNoSecondSite` shows it, and is expected to fail.
+- **Why no fix is possible.** A node's behavior depends on its configuration, its disk and the messages that it receives. All three are the same as in the first start
+  of these founders, for as long as the cut lasts. A first start founds the site after a finite time, so this one does if the cut is longer. A flag for the first
+  start would be in the same service definition at the second.
 - **Cost.** The first start of a site takes up to 2 s longer, except for `anabranch dev`.

@@ -7,6 +7,5 @@
   `server --accept-data-loss` removes the mark, for a real loss of most disks. The rule is in `Ballot`, so it holds for both metadata groups too.
 - **Tests.** `MemberChangeTest.keepsEmptyFormerMembersFromElectingOutdatedOne` and `ReturningNodeTest.emptyFoundersElectNoOutdatedOne`, each with a pause and with a cut.
 - **Rejected.** Asking the site metadata leader: the three nodes can be cut off from it, and can themselves be an outdated metadata group.
-- **What remains.** Old copies of the disks of a majority of former members look like a site after a power cut.
-  `MemberChangeTest.keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne` shows it, and is expected to fail.
+- **What remains.** Former members on old copies; see `former-members-on-disk-copies.md`.
 - **Cost.** A group that has lost most of its disks waits for an operator.

@@ -72,8 +72,7 @@ final class Replica {
             host.transport().getLocalNode(),
             log,
             transfer,
-            (target, message) ->
-                replicaLoop.queueMessage(target, message.setGroup(group.getNumber()).build()),
+            this::sendMessage,
             host.runtime().getClock(),
             host.runtime().getRandom(),
             host.options().trustsDisks());
@@ -213,13 +212,8 @@ final class Replica {
     requestCycle();
   }
 
-  /**
-   * The nodes of one site run one release. Only the global group can have members of an older one.
-   */
   boolean allowsExclusion() {
-    return !host.options().trustsDisks()
-        && (group.kind() != GroupKind.GLOBAL_METADATA
-            || host.deploymentFormat().getAsInt() >= FormatVersions.VERSION_3);
+    return !host.options().trustsDisks() && supportsVersion3();
   }
 
   int getMaxEntryBytes() {
@@ -315,6 +309,20 @@ final class Replica {
               .setAdmittedIncarnationId(incarnationId)
               .clearCreatedEmpty()
               .build());
+    }
+  }
+
+  /**
+   * The nodes of one site run one release. Only the global group can have members of an older one.
+   */
+  private boolean supportsVersion3() {
+    return group.kind() != GroupKind.GLOBAL_METADATA
+        || host.deploymentFormat().getAsInt() >= FormatVersions.VERSION_3;
+  }
+
+  private void sendMessage(NodeId target, RaftMessage.Builder message) {
+    if (!message.hasRemovalNotice() || supportsVersion3()) {
+      replicaLoop.queueMessage(target, message.setGroup(group.getNumber()).build());
     }
   }
 

@@ -37,6 +37,7 @@ final class ReplicaLog implements RaftStorage {
   private final BooleanSupplier isDiskStalled;
   private HardState hardState;
   private long durableIndex;
+  private long rewrittenIndex;
   private long votePosition;
   private long lastPosition;
   private long syncRequestPosition;
@@ -125,6 +126,11 @@ final class ReplicaLog implements RaftStorage {
       durableIndex++;
     }
     return durableIndex;
+  }
+
+  @Override
+  public long getMaxDurableIndex() {
+    return Math.max(getDurableIndex(), Math.min(rewrittenIndex, getLastIndex()));
   }
 
   @Override
@@ -255,6 +261,7 @@ final class ReplicaLog implements RaftStorage {
     }
     // The new positions cannot be read until they are durable.
     cache.clear();
+    rewrittenIndex = getLastIndex();
     durableIndex = getBaseIndex();
     for (LogEntry entry : entries) {
       index.setPosition(entry.getIndex(), appendRecord(LogRecord.newBuilder().setEntry(entry)));

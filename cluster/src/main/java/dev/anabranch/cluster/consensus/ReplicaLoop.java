@@ -115,7 +115,9 @@ final class ReplicaLoop {
 
   void handleMessages(NodeId source, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
-      getOrAddReplica(message.getGroup()).handleMessage(source, message);
+      if (!message.hasRemovalNotice() || replicas.containsKey(message.getGroup())) {
+        getOrAddReplica(message.getGroup()).handleMessage(source, message);
+      }
     }
   }
 

@@ -89,11 +89,91 @@ class MemberChangeTest {
     cluster.verifyConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne(boolean hasPowerCut) {
+    startFormerMembersOnCopies();
+    cluster.getMachine(NODES.get(0)).resumeProcess();
+    if (hasPowerCut) {
+      for (NodeId node : NODES.subList(3, 5)) {
+        cluster.getMachine(node).cutPower();
+        cluster.startNode(node);
+      }
+    }
+
+    verifyFormerMembersElectNoLeader();
+    cluster.verifyConvergence();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Two former members on disk copies and an outdated third one form a second group",
+      value = "Former members on disk copies that reach no current member form a second group",
       withExceptions = AssertionError.class)
-  void keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne() {
+  void keepsIsolatedFormerMembersOnDiskCopiesFromElectingOutdatedOne() {
+    cluster.getNetwork().cutRoutes(route -> isBetween(route, NODES.subList(0, 1), NODES.subList(3, 6)));
+    startFormerMembersOnCopies();
+    cluster.getMachine(NODES.get(0)).resumeProcess();
+    cluster
+        .getNetwork()
+        .cutRoutes(route -> isBetween(route, NODES.subList(1, 3), NODES.subList(3, 6)));
+
+    verifyFormerMembersElectNoLeader();
+  }
+
+  @Test
+  void keepsFormerOnlyVoterOnDiskCopyFromElectingItself() {
+    NodeId former = NODES.get(0);
+    cluster = ReplicaCluster.startCluster(1, SMALL_LOG, List.of(former), 1);
+    cluster.startNode(NODES.get(1));
+    cluster.waitForWrites(50);
+    var image = cluster.getMachine(former).getDisk().copyImage();
+    replaceMember(former, NODES.get(1));
+
+    cluster.getMachine(former).killProcess();
+    cluster.getMachine(former).getDisk().restoreImage(image);
+    cluster.startNode(former);
+
+    verifyFormerMembersElectNoLeader();
+    cluster.verifyConvergence();
+  }
+
+  /** The nodes of a wiped site create the global group as founders, so they do not look empty. */
+  @Test
+  void keepsWipedFoundersFromElectingOutdatedOne() {
+    NodeId outdated = NODES.get(0);
+    cluster.getMachine(outdated).pauseProcess();
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+    awaitResult(getLeaderHost().removeMember(GROUP, outdated));
+    awaitResult(getLeaderHost().addLearner(GROUP, NODES.get(3)));
+    cluster.waitUntilCaughtUp();
+    awaitResult(getLeaderHost().promoteLearner(GROUP, NODES.get(3)));
+    // The current member must not win the founders first.
+    cluster.getMachine(NODES.get(3)).getDisk().setSyncLatency(Duration.ofSeconds(5));
+    for (NodeId founder : NODES.subList(1, 3)) {
+      cluster.getMachine(founder).killProcess();
+      cluster.getMachine(founder).getDisk().wipe();
+    }
+    for (NodeId founder : NODES.subList(1, 3)) {
+      cluster.startNode(founder);
+      awaitResult(cluster.getHost(founder).createGroup(GROUP, NODES.subList(0, 3)));
+    }
+    cluster.getMachine(outdated).resumeProcess();
+
+    verifyFormerMembersElectNoLeader();
+  }
+
+  private static boolean isBetween(Route route, List<NodeId> first, List<NodeId> second) {
+    return (first.contains(route.source()) && second.contains(route.target()))
+        || (second.contains(route.source()) && first.contains(route.target()));
+  }
+
+  private void verifyFormerMembersElectNoLeader() {
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+    assertThat(cluster.findStatus(NODES.get(0), GROUP).orElseThrow().leader()).isNull();
+  }
+
+  /** The first founder is paused while all three are replaced. The other two return on copies. */
+  private void startFormerMembersOnCopies() {
     NodeId outdated = NODES.get(0);
     List<NodeId> removedNodes = NODES.subList(1, 3);
     var images =
@@ -108,11 +188,6 @@ class MemberChangeTest {
       cluster.getMachine(removedNodes.get(index)).getDisk().restoreImage(images.get(index));
       cluster.startNode(removedNodes.get(index));
     }
-
-    cluster.getMachine(outdated).resumeProcess();
-    cluster.getScheduler().runFor(Duration.ofSeconds(30));
-
-    assertThat(cluster.findStatus(outdated, GROUP).orElseThrow().leader()).isNull();
   }
 
   @Test

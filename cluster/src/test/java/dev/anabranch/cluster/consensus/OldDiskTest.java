@@ -269,6 +269,20 @@ class OldDiskTest extends OldDiskFixture {
     verifyRestartWhileDiskHangs(true);
   }
 
+  @Test
+  void resumesWhenDiskRecoversFromHangDuringWhichAnotherNodeDied() {
+    VirtualDisk hangingDisk = cluster.getMachine(BYSTANDER).getDisk();
+    hangingDisk.setSyncLatency(Duration.ofMinutes(10));
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+
+    cluster.getMachine(FORGETFUL).cutPower();
+    hangingDisk.setSyncLatency(Duration.ofMillis(1));
+
+    cluster.waitForWrites(50);
+    cluster.startNode(FORGETFUL);
+    cluster.verifyConvergence();
+  }
+
   private void verifyRestartWhileDiskHangs(boolean isIdle) {
     cluster.getLedgers().forEach(ledger -> ledger.setWriting(!isIdle));
     cluster.getScheduler().runFor(WITNESS_WINDOW);

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions wait for a node that can have the only copy of a write. */
 final class AwaitedNodeTest {
@@ -110,13 +111,8 @@ final class AwaitedNodeTest {
   void grantsLeasesAfterAllNodesStopAndOneStaysDown(String incompleteSite) {
     startScenario(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
     runWorkflows(east, "before");
-    SimulatedNode lostNode = scenario.getSite(incompleteSite).getNodes().getLast();
 
-    scenario.getSites().forEach(SimulatedSite::cutPower);
-    scenario.getNodes().stream()
-        .filter(node -> !node.equals(lostNode))
-        .forEach(SimulatedNode::start);
-    scenario.runFor(WAIT_TIME);
+    SimulatedNode lostNode = restartAllNodesButOne(incompleteSite);
 
     var description = scenario.getSite("central").getClient().describeNamespace();
     assertThat(description.getLease().getRemainingMillis()).isPositive();
@@ -129,6 +125,27 @@ final class AwaitedNodeTest {
     String activeSite = east.getClient().describeNamespace().getNamespace().getActiveSite();
     runWorkflows(scenario.getSite(activeSite), "after");
     scenario.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a stop of all sites, a namespace waits for a node that holds its partitions",
+      withExceptions = AssertionError.class)
+  void servesNamespaceAfterAllNodesStopAndOneStaysDown() {
+    startScenario(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
+
+    restartAllNodesButOne("west");
+
+    assertThat(east.getClient().describeNamespace().getWritablePartitionCount()).isPositive();
+  }
+
+  /** Returns the node of {@code site} that stays down. */
+  private SimulatedNode restartAllNodesButOne(String site) {
+    SimulatedNode lostNode = scenario.getSite(site).getNodes().getLast();
+    scenario.getSites().forEach(SimulatedSite::cutPower);
+    scenario.getNodes().stream().filter(node -> !node.equals(lostNode)).forEach(SimulatedNode::start);
+    scenario.runFor(WAIT_TIME);
+    return lostNode;
   }
 
   private void restartSiteAfterAnotherWentSilent(Duration silence) {

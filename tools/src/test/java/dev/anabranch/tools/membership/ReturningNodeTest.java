@@ -9,6 +9,7 @@ import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founders of a site return after other nodes have replaced all of them. */
 final class ReturningNodeTest {
@@ -70,11 +72,27 @@ final class ReturningNodeTest {
     scenario.finish();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Empty founders that reach no live node of their site found a second site",
+      withExceptions = AssertionError.class)
+  void isolatedEmptyFoundersFoundNoSecondSite() {
+    replaceFounders(node -> node.getMachine().killProcess());
+    cutOffFounders();
+    east.expectSecondFounding();
+
+    founders.forEach(ReturningNodeTest::startWithEmptyDisk);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(founders).noneMatch(SimulatedNode::isReady);
+  }
+
   /** Only the absence of a contact tells a first start from this one. */
   @Test
   void nodesOfASecondFoundingHaltWhenTheyReachTheSite() {
     replaceFounders(node -> node.getMachine().killProcess());
     NetworkFault cut = cutOffFounders();
+    east.expectSecondFounding();
     founders.forEach(ReturningNodeTest::startWithEmptyDisk);
     founders.forEach(node -> node.getMachine().expectHalts(_ -> true));
     scenario.waitUntil("the second founding", founders.getFirst()::isReady);
@@ -119,6 +137,25 @@ final class ReturningNodeTest {
     cut.heal();
     waitUntilPlaced(Set.of());
     runWorkflow("after-return");
+    scenario.finish();
+  }
+
+  @Test
+  void foundersOnDiskCopiesJoinTheSiteThatLivesOnOtherNodes() {
+    runWorkflow("before-copy");
+    List<VirtualDisk.Image> images = east.copyDisks();
+    replaceFounders(node -> node.getMachine().pauseProcess());
+    runWorkflow("after-copy");
+
+    for (int index = 1; index < founders.size(); index++) {
+      founders.get(index).getMachine().getDisk().restoreImage(images.get(index));
+      founders.get(index).start();
+    }
+    founders.getFirst().getMachine().resumeProcess();
+
+    waitUntilPlaced(Set.of());
+    runWorkflow("after-return");
+    assertThat(east.getClient().listRuns()).hasSize(3);
     scenario.finish();
   }
 

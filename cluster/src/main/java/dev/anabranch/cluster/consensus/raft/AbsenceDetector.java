@@ -34,11 +34,6 @@ final class AbsenceDetector {
     isAbsent = false;
   }
 
-  /** Records that the voter answers, but could not store a vote. */
-  void recordDiskStall() {
-    isAbsent = true;
-  }
-
   void handleDisconnect() {
     if (disconnectedTicks < 0 && silentTicks <= MAX_TICKS_BEFORE_DISCONNECT) {
       disconnectedTicks = 0;

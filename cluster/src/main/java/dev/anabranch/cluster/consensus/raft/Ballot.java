@@ -28,13 +28,18 @@ import java.util.function.Predicate;
  *
  * <p>A replica that was created empty does not know whether the group has left the candidate's
  * members long ago. The third way therefore needs enough other voters that one of them would have
- * stored that change.
+ * stored that change. A replica on an old copy does not know either, so it first waits for {@link
+ * RemovalNotices}.
+ *
+ * <p>A voter whose disk hangs compares its log without storing its vote. A majority must still store
+ * theirs.
  */
 final class Ballot {
   private final NodeId candidate;
   private final long id;
   private final long term;
   private final long startNanos;
+  private final boolean isFounding;
   private final GroupMembers members;
   private final List<NodeId> includedVoters;
   private final Map<NodeId, VoteResponse> votes = new TreeMap<>();
@@ -46,6 +51,7 @@ final class Ballot {
     id = context.random().nextLong();
     term = state.getTerm();
     startNanos = context.clock().getMonotonicNanos();
+    isFounding = state.getLastEntry().getTerm() == 0;
     members = context.storage().getMembers();
     includedVoters = members.getIncludedVoters();
     addVote(candidate, state.createVote().build());
@@ -84,12 +90,16 @@ final class Ballot {
   }
 
   boolean isWon() {
-    if (countVotes(members.getCountedVoters(), Ballot::isCounted) >= members.getMajority()) {
+    if (countVotes(members.voters(), Ballot::isDurable) < members.getMajority()) {
+      return false;
+    }
+    if (countVotes(members.getCountedVoters(), vote -> isCounted(vote) && isDurable(vote))
+        >= members.getMajority()) {
       return true;
     }
     boolean spansSites = includedVoters.stream().map(NodeId::site).distinct().count() > 1;
-    return isComparedWith(includedVoters, spansSites ? Ballot::hasData : Ballot::isProven)
-        || isComparedWith(members.voters(), Ballot::hasData)
+    return isComparedWith(includedVoters, spansSites ? this::knowsMembers : Ballot::isProven)
+        || isComparedWith(members.voters(), this::knowsMembers)
         || coversEverySite();
   }
 
@@ -150,7 +160,12 @@ final class Ballot {
     return isProven(vote) || vote.getEstablished();
   }
 
-  private static boolean hasData(VoteResponse vote) {
-    return !vote.getCreatedEmpty();
+  private static boolean isDurable(VoteResponse vote) {
+    return !vote.getGrantedUnsynced();
+  }
+
+  /** Returns whether the voter would know if the group had left the candidate's members. */
+  private boolean knowsMembers(VoteResponse vote) {
+    return !vote.getCreatedEmpty() && (isFounding || !vote.getAwaitsRemovalNotice());
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A pre-election, which changes no term, precedes each election, and a voter that hears from a
  * leader refuses both. A replica that is cut off therefore cannot depose a leader.
  *
- * <p>A vote is sent, and an election is won, only once the vote is durable. A replica grants one
+ * <p>A vote is sent, and an election is won, only once the vote is durable. A replica whose disk
+ * hangs also sends an unsynced vote, which only the comparison of logs can use. A replica grants one
  * request per term, not even the same candidate's second: that candidate may have lost its disk.
  */
 final class Elector {
@@ -24,11 +25,12 @@ final class Elector {
   private static final int MAX_TIMEOUT_TICKS = 8;
   private static final int MAX_RETRY_TICKS = 3;
 
-  private record UnsentVote(NodeId candidate, long term, long ballotId) {}
+  private record UnsentVote(NodeId candidate, long term, long ballotId, boolean isAnnounced) {}
 
   private final RaftState state;
   private final RaftContext context;
   private final RaftStorage storage;
+  private final RemovalNotices removalNotices;
   private final Set<NodeId> remindedRivals = new HashSet<>();
   private int remainingTicks;
   private int leaderSilentTicks;
@@ -38,7 +40,8 @@ final class Elector {
   private @Nullable Ballot election;
   private @Nullable UnsentVote unsentVote;
 
-  Elector(RaftState state) {
+  Elector(RaftState state, RemovalNotices removalNotices) {
+    this.removalNotices = removalNotices;
     this.state = state;
     context = state.getContext();
     storage = context.storage();
@@ -75,6 +78,14 @@ final class Elector {
   void handleLeaderLoss() {
     state.setLeader(null);
     remainingTicks = 0;
+  }
+
+  void handleRemovalNotice(EntryId committed) {
+    removalNotices.handleNotice(committed);
+    if (!canCampaign()) {
+      preElection = null;
+      election = null;
+    }
   }
 
   void dropOutdatedBallots() {
@@ -117,7 +128,7 @@ final class Elector {
     dropOutdatedBallots();
     if (term == state.getTerm() && storage.getVotedFor() == null && isLogSufficient(request)) {
       storage.saveVote(term, candidate);
-      unsentVote = new UnsentVote(candidate, term, request.getBallotId());
+      unsentVote = new UnsentVote(candidate, term, request.getBallotId(), false);
       resetTimeout();
     } else {
       sendVote(candidate, request.getBallotId(), false);
@@ -133,7 +144,7 @@ final class Elector {
     if (ballot == null) {
       return;
     }
-    if (response.getGranted()) {
+    if (response.getGranted() || response.getGrantedUnsynced()) {
       ballot.addVote(voter, response);
     } else if (ballot == election) {
       int retryTicks = context.random().nextInt(1, MAX_RETRY_TICKS + 1);
@@ -168,13 +179,24 @@ final class Elector {
         sendVote(unsentVote.candidate(), unsentVote.ballotId(), true);
       }
       unsentVote = null;
+    } else if (unsentVote != null
+        && !unsentVote.isAnnounced()
+        && unsentVote.term() == state.getTerm()
+        && storage.isStalled()) {
+      sendUnsyncedVote(unsentVote.candidate(), unsentVote.ballotId());
+      unsentVote =
+          new UnsentVote(unsentVote.candidate(), unsentVote.term(), unsentVote.ballotId(), true);
     }
   }
 
   private void handlePreVote(NodeId candidate, long term, VoteRequest request) {
-    boolean isGranted =
-        term >= state.getTerm() && isLogSufficient(request) && storage.isVoteDurable();
-    sendVote(candidate, request.getBallotId(), isGranted);
+    boolean isEligible = term >= state.getTerm() && isLogSufficient(request);
+    boolean isGranted = isEligible && storage.isVoteDurable();
+    if (isEligible && !isGranted && storage.isStalled()) {
+      sendUnsyncedVote(candidate, request.getBallotId());
+    } else {
+      sendVote(candidate, request.getBallotId(), isGranted);
+    }
     if (!isLogSufficient(request) && preElection == null && election == null) {
       handleLeaderLoss();
     } else if (isGranted && preElection != null && !hasYielded && isBetter(candidate, request)) {
@@ -205,13 +227,20 @@ final class Elector {
 
   /**
    * A replica without complete state cannot lead, so it demands no more than what is committed.
-   * None of its later entries has counted towards a commit.
+   * One whose disk hangs demands no more than what it has synced. None of their later entries has
+   * counted towards a commit.
    */
   private boolean isLogSufficient(VoteRequest request) {
     ReplicatedState replicatedState = context.replicatedState();
+    long lastIndex =
+        storage.isStalled()
+            ? Math.max(storage.getMaxDurableIndex(), Math.min(state.getCommitIndex(), storage.getLastIndex()))
+            : storage.getLastIndex();
     EntryId localEntry =
-        replicatedState.isComplete() ? state.getLastEntry() : replicatedState.getNewestEntry();
-    EntryId requiredEntry = EntryIds.getMax(localEntry, storage.getVoteFloor());
+        replicatedState.isComplete()
+            ? EntryIds.create(storage.getEntryTerm(lastIndex), lastIndex)
+            : replicatedState.getNewestEntry();
+    EntryId requiredEntry = EntryIds.getMax(localEntry, getVoteFloor());
     return EntryIds.compare(request.getLastEntry(), requiredEntry) >= 0;
   }
 
@@ -219,7 +248,11 @@ final class Elector {
     int rank = getRank(context.localNode());
     return (state.getTerm() == 0 ? rank == 0 : rank >= 0)
         && context.replicatedState().isComplete()
-        && EntryIds.compare(state.getLastEntry(), storage.getVoteFloor()) >= 0;
+        && EntryIds.compare(state.getLastEntry(), getVoteFloor()) >= 0;
+  }
+
+  private EntryId getVoteFloor() {
+    return EntryIds.getMax(storage.getVoteFloor(), removalNotices.getVoteFloor());
   }
 
   private void startElection(boolean isTransfer) {
@@ -246,6 +279,11 @@ final class Elector {
 
   private void sendVote(NodeId candidate, long ballotId, boolean isGranted) {
     VoteResponse.Builder response = state.createVote().setBallotId(ballotId).setGranted(isGranted);
+    state.sendMessage(candidate, RaftMessage.newBuilder().setVoteResponse(response));
+  }
+
+  private void sendUnsyncedVote(NodeId candidate, long ballotId) {
+    VoteResponse.Builder response = state.createVote().setBallotId(ballotId).setGrantedUnsynced(true);
     state.sendMessage(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }
 

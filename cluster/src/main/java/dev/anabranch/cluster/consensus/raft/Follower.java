@@ -158,8 +158,7 @@ final class Follower {
   private void sendToLeader(AppendResponse.Builder response) {
     response
         .setRound(round)
-        .setRecoveryNonce(state.getRecoveryNonce())
-        .setDiskStalled(storage.isStalled());
+        .setRecoveryNonce(state.getRecoveryNonce());
     if (!candidates.isEmpty()) {
       response.addAllCandidates(GroupMembers.encodeMembers(candidates));
       candidates.clear();

@@ -8,16 +8,20 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The voters and learners of a group. {@link VoterExclusion} describes the last two lists.
+ * The voters and learners of a group. {@link VoterExclusion} describes suspension and exclusion.
  *
  * @param suspendedVoters the voters that count towards no majority
  * @param excludedVoters the suspended voters whose suspension is known to be committed
+ * @param formerVoters the most recently removed voters, oldest first; see {@link RemovalNotices}
  */
 public record GroupMembers(
     List<NodeId> voters,
     List<NodeId> learners,
     List<NodeId> suspendedVoters,
-    List<NodeId> excludedVoters) {
+    List<NodeId> excludedVoters,
+    List<NodeId> formerVoters) {
+  private static final int MAX_FORMER_VOTER_COUNT = 32;
+
   public static final GroupMembers NONE = new GroupMembers(List.of(), List.of());
 
   public GroupMembers {
@@ -25,10 +29,11 @@ public record GroupMembers(
     learners = List.copyOf(learners);
     suspendedVoters = List.copyOf(suspendedVoters);
     excludedVoters = List.copyOf(excludedVoters);
+    formerVoters = List.copyOf(formerVoters.subList(Math.max(0, formerVoters.size() - MAX_FORMER_VOTER_COUNT), formerVoters.size()));
   }
 
   public GroupMembers(List<NodeId> voters, List<NodeId> learners) {
-    this(voters, learners, List.of(), List.of());
+    this(voters, learners, List.of(), List.of(), List.of());
   }
 
   public static GroupMembers decode(MemberList members) {
@@ -36,7 +41,8 @@ public record GroupMembers(
         decodeMembers(members.getVotersList()),
         decodeMembers(members.getLearnersList()),
         decodeMembers(members.getSuspendedVotersList()),
-        decodeMembers(members.getExcludedVotersList()));
+        decodeMembers(members.getExcludedVotersList()),
+ decodeMembers(members.getFormerVotersList()));
   }
 
   public static NodeId decodeMember(Member member) {
@@ -53,6 +59,7 @@ public record GroupMembers(
         .addAllLearners(encodeMembers(learners))
         .addAllSuspendedVoters(encodeMembers(suspendedVoters))
         .addAllExcludedVoters(encodeMembers(excludedVoters))
+.addAllFormerVoters(encodeMembers(formerVoters))
         .build();
   }
 
@@ -81,14 +88,14 @@ public record GroupMembers(
   public GroupMembers withLearner(NodeId node) {
     return isMember(node)
         ? this
-        : new GroupMembers(voters, addNode(learners, node), suspendedVoters, excludedVoters);
+        : new GroupMembers(voters, addNode(learners, node), suspendedVoters, excludedVoters, formerVoters);
   }
 
   public GroupMembers withVoter(NodeId node) {
     return voters.contains(node)
         ? this
         : new GroupMembers(
-            addNode(voters, node), removeNode(learners, node), suspendedVoters, excludedVoters);
+            addNode(voters, node), removeNode(learners, node), suspendedVoters, excludedVoters, removeNode(formerVoters, node));
   }
 
   public GroupMembers withoutMember(NodeId node) {
@@ -96,7 +103,8 @@ public record GroupMembers(
         removeNode(voters, node),
         removeNode(learners, node),
         removeNode(suspendedVoters, node),
-        removeNode(excludedVoters, node));
+        removeNode(excludedVoters, node),
+ voters.contains(node) ? addNode(formerVoters, node) : formerVoters);
   }
 
   static List<NodeId> decodeMembers(List<Member> members) {

@@ -215,21 +215,17 @@ final class Leader {
     }
   }
 
-  /**
-   * Hands leadership over if the other voters commit while the local disk makes no progress, or if
-   * a sync hangs. Only another leader can exclude this voter.
-   */
+  /** Hands leadership over if the other voters commit while the local disk makes no progress. */
   private void detectDiskStall() {
     long durableIndex = storage.getDurableIndex();
     boolean isStalled =
-        (durableIndex == observedDurableIndex && durableIndex < state.getCommitIndex())
-            || storage.isStalled();
+        durableIndex == observedDurableIndex && durableIndex < state.getCommitIndex();
     observedDurableIndex = durableIndex;
     diskStallTicks = isStalled ? diskStallTicks + 1 : 0;
     if (diskStallTicks >= DISK_STALL_TICKS && transferTarget == null) {
       diskStallTicks = 0;
       storage.getMembers().voters().stream()
-          .filter(voter -> isCaughtUp(voter) && !isAbsent(voter))
+          .filter(this::isCaughtUp)
           .findFirst()
           .ifPresent(this::startTransfer);
     }

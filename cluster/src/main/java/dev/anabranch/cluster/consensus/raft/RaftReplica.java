@@ -37,6 +37,7 @@ public final class RaftReplica implements ReplicatedLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
 
   private final RaftState state;
+  private final RemovalNotices removalNotices;
   private final Elector elector;
   private final ElectionWaitTracker waitTracker;
   private @Nullable Leader leader;
@@ -44,7 +45,8 @@ public final class RaftReplica implements ReplicatedLog {
 
   public RaftReplica(RaftContext context) {
     state = new RaftState(context);
-    elector = new Elector(state);
+    removalNotices = new RemovalNotices(context);
+    elector = new Elector(state, removalNotices);
     waitTracker = new ElectionWaitTracker(state);
   }
 
@@ -52,6 +54,9 @@ public final class RaftReplica implements ReplicatedLog {
   public void handleTick(long tickNumber) {
     state.handleTick();
     waitTracker.handleTick();
+    if (!isFollowing()) {
+      removalNotices.sendNotices(tickNumber);
+    }
     if (leader == null) {
       elector.handleTick();
     } else if (leader.hasQuorum()) {
@@ -93,6 +98,7 @@ public final class RaftReplica implements ReplicatedLog {
         }
       }
       case VOTE_RESPONSE -> elector.handleVoteResponse(source, message.getVoteResponse());
+      case REMOVAL_NOTICE -> elector.handleRemovalNotice(message.getRemovalNotice());
       case VOTE_REQUEST -> recordCandidate(source);
       case BODY_NOT_SET ->
           LOGGER.error("Refused a message from {}", source, UnknownKinds.createError(message));
@@ -261,6 +267,9 @@ public final class RaftReplica implements ReplicatedLog {
     state.setLeader(source);
     elector.handleLeaderContact();
     follower.handleAppend(request);
+    if (!state.isRecovering()) {
+      removalNotices.clearVoteFloor();
+    }
   }
 
   /** The response answers a request of an older term, so it must confirm nothing in this one. */

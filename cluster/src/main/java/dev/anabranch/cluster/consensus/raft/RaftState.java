@@ -108,6 +108,7 @@ final class RaftState {
         .setAttested(isAttested)
         .setHasAdmissionFloor(isVoteSafe && !isAttested)
         .setCreatedEmpty(storage.isCreatedEmpty())
+        .setAwaitsRemovalNotice(!isVoteSafe && uptimeTicks < RemovalNotices.WAIT_TICKS)
         .setEstablished(storage.wasAdmitted() && uptimeTicks >= ESTABLISHED_TICKS);
   }
 

@@ -39,6 +39,9 @@ public interface RaftStorage {
 
   long getDurableIndex();
 
+  /** Returns an index at or after every stored entry that has ever been durable. */
+  long getMaxDurableIndex();
+
   /** Returns the term at {@code index}, which is between the base and the last index. */
   long getEntryTerm(long index);
 

@@ -127,11 +127,7 @@ final class Replicator {
 
   void handleResponse(AppendResponse response) {
     hasResponded = true;
-    if (response.getDiskStalled()) {
-      absence.recordDiskStall();
-    } else {
-      absence.recordContact();
-    }
+    absence.recordContact();
     answeredRound = Math.max(answeredRound, response.getRound());
     silentTicks = 0;
     trackRecovery(response.getRecoveryNonce());

@@ -54,6 +54,6 @@ final class VoterExclusion {
         suspendedVoters.add(voter);
       }
     }
-    return new GroupMembers(members.voters(), members.learners(), suspendedVoters, excludedVoters);
+    return new GroupMembers(members.voters(), members.learners(), suspendedVoters, excludedVoters, members.formerVoters());
   }
 }

@@ -93,6 +93,11 @@ final class MemoryStorage implements RaftStorage, ReplicatedState {
   }
 
   @Override
+  public long getMaxDurableIndex() {
+    return durableIndex;
+  }
+
+  @Override
   public long getEntryTerm(long index) {
     return entries.get((int) index).getTerm();
   }

@@ -152,6 +152,11 @@ public final class SimulatedSite {
     requireNonNull(restorationListeners.get(images)).run();
   }
 
+  /** Tells the invariants that some nodes will found the site again, with new terms and logs. */
+  public void expectSecondFounding() {
+    monitor.observeLossOfAllDisks(name);
+  }
+
   public void killNodes() {
     nodes.forEach(node -> node.getMachine().killProcess());
   }

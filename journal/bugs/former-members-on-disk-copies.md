@@ -1,0 +1,26 @@
+# Former members on disk copies formed a second group
+
+- **Found by** a model's review of the fix of storage-1. An independent tester (a model) added the lead on wiped founders.
+- **Symptom.** All three voters of a group had been replaced, one while it was paused. The other two returned on old copies, elected a leader with it, and
+  acknowledged writes that the site never had. The only former voter of a group did so alone. So did an outdated voter with two nodes that had founded the
+  group again on empty disks, as a wiped site does with the global group.
+- **Cause.** Nothing told former voters of their removal before they had voted. The site's metadata leader did so only later, and can be among them.
+- **Fix.** The members list their former voters, and each that follows no leader sends them a committed entry twice a second (`RemovalNotices`). The receiver
+  votes for no log without it. A restarted voter counts in an election without proof only after 2 s.
+- **Tests.** `MemberChangeTest`: `keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne`, `keepsFormerOnlyVoterOnDiskCopyFromElectingItself` and
+  `keepsWipedFoundersFromElectingOutdatedOne`. `ReturningNodeTest.foundersOnDiskCopiesJoinTheSiteThatLivesOnOtherNodes`.
+- **Cost.** A group of which a majority has restarted elects its leader 2 s after the start, also with one node. Each leader sends two messages a second to each former voter.
+- **Rejected.** Keeping `created_empty` on the founders of a wiped site. The rebuild of two lost sites would then need `--accept-data-loss`, although their data is gone in any case.
+
+## What remains, and why no fix is possible
+
+Former members that reach no current member still form a second group (`keepsIsolatedFormerMembersOnDiskCopiesFromElectingOutdatedOne`, expected to fail).
+Take a site of A, B and C at time 0, and two executions:
+
+1. All three stop, and start again on their own disks.
+2. All three disks are copied. D, E and F join and replace them. A, B and C start on the copies, cut off from D, E and F.
+
+In both, A, B and C have the same disks and files, and receive the same messages for as long as the cut lasts. Their clocks show only that time has passed, as it
+does in a long power cut. They must resume unattended in the first execution, after some finite time, so they resume in the second if the cut is longer. A paused
+third node changes nothing: it corresponds to a first execution in which it was paused and the other two restarted. Only state outside the nodes and their disks
+could separate the two, and a deployment of one site has none.
