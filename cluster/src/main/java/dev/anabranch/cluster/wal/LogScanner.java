@@ -12,7 +12,8 @@ import java.util.OptionalInt;
  *
  * <p>A batch is written only after the previous one is synced, and a segment only after its header
  * and its predecessor are. A power cut can therefore damage the last batch only. Invalid bytes are
- * a torn tail if nothing from a later batch follows them, and corruption otherwise.
+ * a torn tail if nothing from a later batch follows them and no {@link EndPositionFile} covers
+ * them, and corruption otherwise.
  */
 public final class LogScanner {
   private final Disk disk;
@@ -36,6 +37,10 @@ public final class LogScanner {
         && lastSegment != 0
         && scan.endPosition() < LogPosition.create(lastSegment, SegmentFormat.HEADER_BYTES)) {
       String corruption = "it has no segment " + SegmentFormat.getPath(lastSegment);
+      return new LogScan(scan.firstSegment(), scan.endPosition(), corruption);
+    }
+    if (scan.corruption() == null && scan.endPosition() < EndPositionFile.readPosition(disk)) {
+      String corruption = new CorruptLogException(scan.endPosition()).getMessage();
       return new LogScan(scan.firstSegment(), scan.endPosition(), corruption);
     }
     return scan;

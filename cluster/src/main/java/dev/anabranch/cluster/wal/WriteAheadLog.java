@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one log that all replicas of a node share. Thread-safe, and no method blocks on the disk.
@@ -39,6 +40,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final int segmentBytes;
   private final SegmentArchive archive;
   private final LastSegmentFile lastSegmentFile;
+  private final @Nullable EndPositionFile endPositionFile;
   private final Executor writeExecutor;
   private final Executor archiveExecutor;
   private final Timer syncTimer;
@@ -60,12 +62,14 @@ public final class WriteAheadLog implements AutoCloseable {
       int segmentBytes,
       SegmentArchive archive,
       LastSegmentFile lastSegmentFile,
+      @Nullable EndPositionFile endPositionFile,
       SegmentWriter writer) {
     this.runtime = runtime;
 
     this.segmentBytes = segmentBytes;
     this.archive = archive;
     this.lastSegmentFile = lastSegmentFile;
+    this.endPositionFile = endPositionFile;
     this.writer = writer;
     writeExecutor = runtime.createSerialExecutor("wal-writer");
     archiveExecutor = runtime.createSerialExecutor("wal-archive");
@@ -75,8 +79,12 @@ public final class WriteAheadLog implements AutoCloseable {
     durablePosition = endPosition;
   }
 
-  /** Discards whatever follows the prefix that {@code scan} found, and continues from there. */
-  public static WriteAheadLog open(NodeRuntime runtime, Disk disk, int segmentBytes, LogScan scan)
+  /**
+   * Discards whatever follows the prefix that {@code scan} found, and continues from there.
+   *
+   * @param isUnreplicated whether to keep an {@link EndPositionFile}
+   */
+  public static WriteAheadLog open(NodeRuntime runtime, Disk disk, int segmentBytes, LogScan scan, boolean isUnreplicated)
       throws IOException {
     var archive = new SegmentArchive(disk, scan.firstSegment());
     archive.removeUnreadableSegments(scan);
@@ -86,7 +94,9 @@ public final class WriteAheadLog implements AutoCloseable {
             : SegmentWriter.resumeSegment(disk, scan.endPosition(), segmentBytes);
     var lastSegmentFile = new LastSegmentFile(disk);
     lastSegmentFile.writeSegment(LogPosition.getSegment(writer.getEndPosition()));
-    return new WriteAheadLog(runtime, segmentBytes, archive, lastSegmentFile, writer);
+    EndPositionFile endPositionFile =
+        isUnreplicated ? EndPositionFile.create(disk, writer.getEndPosition()) : null;
+    return new WriteAheadLog(runtime, segmentBytes, archive, lastSegmentFile, endPositionFile, writer);
   }
 
   /** Queues {@code payload} for the next {@link #sync} and returns its position. */
@@ -172,7 +182,7 @@ public final class WriteAheadLog implements AutoCloseable {
   public void close() {
     synchronized (writerLock) {
       isStopped = true;
-      try {
+      try (endPositionFile) {
         writer.close();
       } catch (IOException exception) {
         throw new UncheckedIOException("cannot close the write-ahead log", exception);
@@ -216,6 +226,9 @@ public final class WriteAheadLog implements AutoCloseable {
       payloadBytes += record.payload().getSerializedSize();
     }
     writer.sync();
+    if (endPositionFile != null) {
+      endPositionFile.writePosition(writer.getEndPosition());
+    }
     durablePosition = writer.getEndPosition();
     unsyncedBytes.addAndGet(-payloadBytes);
     writtenBytes.increment((double) payloadBytes);

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.DiskFile;
+import dev.anabranch.cluster.wal.LogPosition;
+import dev.anabranch.cluster.wal.LogScanner;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.environment.Scheduler;
@@ -16,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 class DiskFaultTest {
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
@@ -98,6 +103,44 @@ class DiskFaultTest {
       assertThatThrownBy(() -> cluster.startNode(LEADER))
           .hasMessageContainingAll("wal/0000000001.log", "restore the data directory");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToStartOnlyReplicaWhoseLastBatchIsDamaged(boolean isTruncated) throws IOException {
+    ConsensusOptions options = ConsensusOptions.DEFAULT.withUnreplicated(true);
+    var cluster = ReplicaCluster.startCluster(1, options, List.of(LEADER), 1);
+    cluster.waitForWrites(100);
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    machine.cutPower();
+    String path = listSegments(machine).getLast();
+    Disk disk = machine.startProcess().getDisk();
+    long lastOffset = LogPosition.getOffset(LogScanner.scanLog(disk, (_, _) -> {}).endPosition()) - 1L;
+    if (isTruncated) {
+      try (DiskFile file = disk.openFile(path)) {
+        file.truncate(lastOffset);
+      }
+    } else {
+      machine.getDisk().corruptFile(path, lastOffset);
+    }
+    machine.killProcess();
+
+    assertThatThrownBy(() -> cluster.startNode(LEADER))
+        .hasMessageContainingAll(path, "restore the data directory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void startsOnlyReplicaAfterPowerCutDuringSync(int syncIndex) {
+    var cluster = ReplicaCluster.startCluster(syncIndex, SMALL_LOG.withUnreplicated(true), List.of(LEADER), 1);
+    cluster.waitForWrites(100);
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    machine.getDisk().cutPowerDuringSync(syncIndex);
+    cluster.getScheduler().runUntil("the power cut", () -> !machine.isRunning());
+
+    cluster.startNode(LEADER);
+
+    cluster.verifyConvergence();
   }
 
   @Test

@@ -63,7 +63,7 @@ class WriteAheadLogTest {
       assertThat(recovered).isEqualTo(payloads.subList(0, recovered.size()));
       payloads.subList(recovered.size(), payloads.size()).clear();
       positions.subList(recovered.size(), positions.size()).clear();
-      log = WriteAheadLog.open(process, process.getDisk(), SEGMENT_BYTES, scan);
+      log = WriteAheadLog.open(process, process.getDisk(), SEGMENT_BYTES, scan, false);
       return scan;
     }
 
