@@ -34,6 +34,9 @@ record RecoveredReplica(
 
   /** Makes {@code log} continue from {@code rows}, and finishes a drop. */
   void reconcileDisk(ReplicaLog log, ReplicaRows rows) {
+    if (hardState.getDropped() && !hardState.getCreatedEmpty()) {
+      log.saveHardState(hardState.toBuilder().setCreatedEmpty(true).build());
+    }
     if (hardState.getDropped()
         && (applied.getIndex() != 0 || index.getLastIndex() != 0 || !isLogUsable)) {
       log.discardEntries(AppliedState.getDefaultInstance());

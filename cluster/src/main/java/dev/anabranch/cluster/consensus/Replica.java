@@ -122,11 +122,8 @@ final class Replica {
   }
 
   void handleMessage(NodeId source, RaftMessage message) {
-    if (isDropped()) {
-      // A dropped replica must not vote: the candidate may be another that was removed.
-      if (!message.hasAppendRequest() || message.getTerm() < log.getCurrentTerm()) {
-        return;
-      }
+    // A dropped replica votes as an empty one, because its disk can be a copy from before it joined again.
+    if (isDropped() && message.hasAppendRequest() && message.getTerm() >= log.getCurrentTerm()) {
       log.saveHardState(log.getHardState().toBuilder().setDropped(false).build());
     }
     replicatedLog.handleMessage(source, message);

@@ -190,6 +190,58 @@ class MemberChangeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsLeaderWithMemberOnCopyFromWhileItWasRemoved(boolean hasPowerCut) {
+    NodeId returning = NODES.get(2);
+    cluster.waitUntilCaughtUp();
+    awaitResult(getLeaderHost().removeMember(GROUP, returning));
+    awaitResult(cluster.getHost(returning).dropReplica(GROUP));
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+    var image = cluster.getMachine(returning).getDisk().copyImage();
+    awaitResult(getLeaderHost().addLearner(GROUP, returning));
+    cluster.waitUntilCaughtUp();
+    awaitResult(getLeaderHost().promoteLearner(GROUP, returning));
+    awaitResult(getLeaderHost().transferLeadership(GROUP, returning));
+    cluster.waitForWrites(20);
+
+    cluster.getMachine(NODES.get(1)).killProcess();
+    if (hasPowerCut) {
+      cluster.getMachine(NODES.get(0)).killProcess();
+      NODES.subList(0, 2).forEach(cluster::startNode);
+    } else {
+      cluster.getScheduler().runFor(Duration.ofSeconds(4));
+    }
+    cluster.getMachine(returning).killProcess();
+    cluster.getMachine(returning).getDisk().restoreImage(image);
+    cluster.startNode(returning);
+
+    cluster.waitForWrites(20);
+    if (!hasPowerCut) {
+      cluster.startNode(NODES.get(1));
+    }
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void addsDroppedReplicaThatHasAHigherTerm() {
+    NodeId returning = NODES.get(2);
+    cluster.waitUntilCaughtUp();
+    var cut = cluster.getNetwork().cutRoutes(Route.matchNode(returning));
+    long term = cluster.findStatus(returning, GROUP).orElseThrow().term();
+    awaitResult(cluster.getHost(returning).takeOverLeadership(GROUP, term));
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+    awaitResult(getLeaderHost().removeMember(GROUP, returning));
+    awaitResult(cluster.getHost(returning).dropReplica(GROUP));
+    cut.heal();
+
+    assertFailure(getLeaderHost().addLearner(GROUP, returning), "leadership was lost");
+    cluster.waitForWrites(20);
+    awaitResult(getLeaderHost().addLearner(GROUP, returning));
+
+    cluster.verifyConvergence();
+  }
+
   @Test
   void refusesChangesThatWouldStopGroup() {
     NodeId dead = NODES.get(2);
