@@ -43,11 +43,16 @@ final class PlacementPlanner {
     }
   }
 
-  /** Ties go to the first name, so the voters of a smaller count are a prefix of the result. */
+  /**
+   * Ties go to the first name, so the voters of a smaller count are a prefix of the result. The
+   * global voters are such a prefix, so it has distinct zones too.
+   */
   static List<String> planMetadataVoters(
       List<Member> members, List<String> currentVoters, int voterCount) {
     List<String> voters = new ArrayList<>(currentVoters);
-    new PlacementPlanner(members).repairGroup(voters, voterCount, Comparator.naturalOrder());
+    var planner = new PlacementPlanner(members);
+    planner.repairGroup(voters, voterCount, Comparator.naturalOrder());
+    planner.moveDistinctZonesFirst(voters);
     return voters;
   }
 
@@ -85,6 +90,17 @@ final class PlacementPlanner {
     replaceNodes(nodes, tieBreaker, (node, _) -> !activeNodes.contains(node));
     replaceNodes(
         nodes, tieBreaker, (node, candidate) -> compareZoneSharing(nodes, node, candidate) < 0);
+  }
+
+  private void moveDistinctZonesFirst(List<String> nodes) {
+    for (int index = 1; index < nodes.size(); index++) {
+      List<String> prefix = List.copyOf(nodes.subList(0, index));
+      String next =
+          Collections.min(
+              nodes.subList(index, nodes.size()),
+              Comparator.comparingLong(node -> countZoneSharers(prefix, null, node)));
+      Collections.swap(nodes, index, nodes.indexOf(next));
+    }
   }
 
   private void balanceReplicas(List<List<String>> groups) {

@@ -54,9 +54,9 @@ final class Rebalancer {
   void advanceGroups(SiteState state) {
     tickCount++;
     moveLeadersOffEvictedNodes(state);
-    if (!state.getGlobalFounded()) {
-      // A site that is founded again under new node names has no member of the global group, and
-      // so no report, until the leader at another site adds one.
+    if (!state.getGlobalFounded() || hasLostGlobalVoters(state)) {
+      // A site that is founded again under new node names, or whose only global voter is dead, has
+      // no report of the global group until the leader at another site adds a member.
       requestStep(
           GroupId.GLOBAL_METADATA,
           SiteStates.getPlacedNodes(state, site, GroupId.GLOBAL_METADATA),
@@ -86,6 +86,12 @@ final class Rebalancer {
         requestStep(group, SiteStates.getPlacedNodes(state, site, group), null);
       }
     }
+  }
+
+  private boolean hasLostGlobalVoters(SiteState state) {
+    return tracker.findReport(GroupId.GLOBAL_METADATA) == null
+        && SiteStates.getPlacedNodes(state, site, GroupId.GLOBAL_METADATA).stream()
+            .allMatch(node -> tracker.isAvailable(node.name()));
   }
 
   /** Returns the count of transfers in this tick after which {@code target} gets no leader. */

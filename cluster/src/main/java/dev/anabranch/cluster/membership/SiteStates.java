@@ -3,15 +3,18 @@ package dev.anabranch.cluster.membership;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.Member;
+import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.Placement;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SlowNode;
 import dev.anabranch.protocol.membership.SlowResource;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Pure functions of a {@link SiteState}. */
@@ -69,8 +72,38 @@ final class SiteStates {
         switch (group.kind()) {
           case PARTITION -> state.getPartitions(group.index()).getNodesList();
           case SITE_METADATA -> metadataVoters;
-          case GLOBAL_METADATA -> metadataVoters.stream().limit(GLOBAL_VOTERS_PER_SITE).toList();
+          case GLOBAL_METADATA -> metadataVoters.stream().limit(getGlobalVoterLimit(state)).toList();
         });
+  }
+
+  /**
+   * Returns the most global voters that a site can have, so that the loss of any minority of the
+   * sites leaves a majority of the voters. Sites of three, one and one nodes have one each.
+   */
+  private static int getGlobalVoterLimit(SiteState state) {
+    List<Long> nodeCounts =
+        Stream.concat(
+                Stream.of(state.getMembersList()),
+                state.getRemoteSitesList().stream().map(SiteMembers::getMembersList))
+            .map(members -> Math.max(1, members.stream().filter(SiteStates::canVote).count()))
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    int lostSiteCount = (nodeCounts.size() - 1) / 2;
+    for (int limit = GLOBAL_VOTERS_PER_SITE; limit > 1; limit--) {
+      long lostVoterCount = countVoters(nodeCounts.subList(0, lostSiteCount), limit);
+      if (2 * lostVoterCount < countVoters(nodeCounts, limit)) {
+        return limit;
+      }
+    }
+    return 1;
+  }
+
+  private static boolean canVote(Member member) {
+    return member.getState() != MemberState.MEMBER_STATE_REMOVED;
+  }
+
+  private static long countVoters(List<Long> nodeCounts, int limit) {
+    return nodeCounts.stream().mapToLong(nodeCount -> Math.min(nodeCount, limit)).sum();
   }
 
   static @Nullable Member findMember(SiteState state, String name) {

@@ -196,6 +196,43 @@ final class SiteResizeTest {
     assertThat(listEastVoters(east.getNodes().getLast())).doesNotContain("east-1");
   }
 
+  @Test
+  void survivesLossOfASiteThatHasMoreNodesThanTheOthersTogether() {
+    startWorkloadWithLargeSite();
+
+    east.cutPower();
+
+    SimulatedSite west = scenario.getSite("west");
+    west.startWorker();
+    west.getClient().failOverByForce();
+    west.getClient().startWorkflow("after-loss", Step.runActivity());
+    west.getClient().awaitResult("after-loss");
+    finishWorkload(west.getClient());
+  }
+
+  @Test
+  void replacesTheOnlyGlobalVoterOfALargeSiteAfterItsDeath() {
+    startWorkloadWithLargeSite();
+    SimulatedNode observer = scenario.getSite("west").getNodes().getFirst();
+    assertThat(listEastVoters(observer)).containsExactly("east-1");
+
+    east.getNodes().getFirst().getMachine().cutPower();
+
+    scenario.runFor(Duration.ofSeconds(60));
+
+    assertThat(listEastVoters(observer)).singleElement().isNotEqualTo("east-1");
+  }
+
+  /** East grows to four nodes, and the other sites keep one. */
+  private void startWorkloadWithLargeSite() {
+    startWorkload(
+        ScenarioOptions.DEFAULT
+            .withNodesPerSite(1)
+            .withConfigValue("membership.dead-node-timeout", "10s"));
+    IntStream.range(0, 3).forEach(_ -> east.addNode());
+    scenario.runFor(Duration.ofSeconds(60));
+  }
+
   private static List<String> listEastVoters(SimulatedNode observer) {
     return observer.findNode().getMembership().getTopology().getGlobalVoters().stream()
         .filter(voter -> voter.site().equals("east"))

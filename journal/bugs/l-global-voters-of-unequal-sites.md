@@ -1,0 +1,11 @@
+# Leads: the loss of one site or zone could take a majority of the global voters
+
+- **Found by** an independent tester (a model), from the code.
+- **Symptom.** With sites of three, one and one nodes, the first had three of five voters, and its loss stopped all leases. With `replicas: 5`, two of a site's
+  three global voters could share a zone.
+- **Cause.** Each site's voters were the first three of its metadata voters, whatever the other sites had, and replacements kept their index in that list.
+- **Fix.** All sites have the highest limit, up to three, with which the loss of any minority of the sites leaves a majority. The metadata voters are ordered
+  by distinct zones. A site whose only global voter is dead asks another site's leader to replace it.
+- **Tests.** `SiteResizeTest`: `survivesLossOfASiteThatHasMoreNodesThanTheOthersTogether` and `replacesTheOnlyGlobalVoterOfALargeSiteAfterItsDeath`.
+  `PlacementPlannerTest.firstThreeOfFiveMetadataVotersStayInDistinctZones`.
+- **Cost.** The failure of a large site's only voter counts like that of a site. A new deployment is founded with up to three voters per site, and removes one every 10 s.
