@@ -4,10 +4,17 @@
 
 | Check | Change | To restore it |
 | --- | --- | --- |
-| `TrustedDiskTest`, and ten cases of `CatchUpTest`, `OldCopyCasesTest`, `SiteChangeTest`, `LastSiteTest` and `SiteRebuildScenarioTest` | They expect resumption without proof, and run with `membership.trust-restarted-disks`. Two of them restart on disk copies, which that setting forbids | Add a case with the default for each |
-| `PeerObservationsTest`, `RecoveredIncarnationsTest` | With trusted disks, any answer without an objection attests. The bounds of 800 ms and 2 s are gone | Decide whether the setting keeps them |
-| `OldCopyCasesTest.siteOnCopiesStillShowsAStrandedTail` | It waits 1 s, so that the tail leaves the site before the restart | Restore the immediate restart |
-| `PartialOutage` | With default settings it restarts a second node, instead of cutting the site's power | Cut the power, and expect a wait or a failover |
 | `SignalDeliveryInvariant`, `SingleEffectInvariant` | Each receipt with `orphan_start_id` allows one more delivery | Verify that the first recipient was a terminated orphan |
 | `FoldPropertyTest` | It allows one receipt for each disposition, in any order | Reject a late receipt after a delivered one |
 | `GrpcListenerTest`, `RequestLimitsTest` | No case has a message that is still too deep after it was shortened | Add one |
+
+## Restored for the default of restarted disks
+
+| Check | Now |
+| --- | --- |
+| `TrustedDiskTest` | `UntrustedDiskTest` and `OldDiskTest` have its faults with the default. The group resumes, or waits for the named node and then has every write |
+| Three cases of `OldCopyCasesTest`, and those of `SiteChangeTest` and `SiteRebuildScenarioTest` | They run with the default again, unchanged |
+| Two cases each of `OldCopyCasesTest` and `CatchUpTest`, and that of `LastSiteTest` | Each has a variant with the default |
+| `OldCopyCasesTest.siteOnCopiesStillShowsAStrandedTail` | It restarts at once again |
+| `PartialOutage` | With the default it also cuts the power of one site, of which a node stays down, and expects a failover |
+| `PeerObservationsTest`, `RecoveredIncarnationsTest` | The bounds of 800 ms and 2 s stay removed. They were no proof, and the setting requires `--restored` for every copy |

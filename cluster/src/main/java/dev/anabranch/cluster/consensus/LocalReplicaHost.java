@@ -66,7 +66,9 @@ public final class LocalReplicaHost implements ReplicaHost {
       throws IOException {
     DiskRecovery recovery =
         DiskRecovery.readDisk(disk, store, transport.getLocalNode(), options.unreplicated());
-    var writeAheadLog = WriteAheadLog.open(runtime, disk, options.segmentBytes(), recovery.scan(), options.unreplicated());
+    var writeAheadLog =
+        WriteAheadLog.open(
+            runtime, disk, options.segmentBytes(), recovery.scan(), options.unreplicated());
     boolean isDiskSuspect = options.restored() || recovery.hasLostRecords();
     var host =
         new HostContext(

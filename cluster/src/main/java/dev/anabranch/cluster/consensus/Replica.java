@@ -122,7 +122,8 @@ final class Replica {
   }
 
   void handleMessage(NodeId source, RaftMessage message) {
-    // A dropped replica votes as an empty one, because its disk can be a copy from before it joined again.
+    // A dropped replica votes as an empty one, because its disk can be a copy from before it joined
+    // again.
     if (isDropped() && message.hasAppendRequest() && message.getTerm() >= log.getCurrentTerm()) {
       log.saveHardState(log.getHardState().toBuilder().setDropped(false).build());
     }

@@ -72,7 +72,8 @@ final class SiteStates {
         switch (group.kind()) {
           case PARTITION -> state.getPartitions(group.index()).getNodesList();
           case SITE_METADATA -> metadataVoters;
-          case GLOBAL_METADATA -> metadataVoters.stream().limit(getGlobalVoterLimit(state)).toList();
+          case GLOBAL_METADATA ->
+              metadataVoters.stream().limit(getGlobalVoterLimit(state)).toList();
         });
   }
 

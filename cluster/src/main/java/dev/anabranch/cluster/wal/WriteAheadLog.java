@@ -84,7 +84,8 @@ public final class WriteAheadLog implements AutoCloseable {
    *
    * @param isUnreplicated whether to keep an {@link EndPositionFile}
    */
-  public static WriteAheadLog open(NodeRuntime runtime, Disk disk, int segmentBytes, LogScan scan, boolean isUnreplicated)
+  public static WriteAheadLog open(
+      NodeRuntime runtime, Disk disk, int segmentBytes, LogScan scan, boolean isUnreplicated)
       throws IOException {
     var archive = new SegmentArchive(disk, scan.firstSegment());
     archive.removeUnreadableSegments(scan);
@@ -96,7 +97,8 @@ public final class WriteAheadLog implements AutoCloseable {
     lastSegmentFile.writeSegment(LogPosition.getSegment(writer.getEndPosition()));
     EndPositionFile endPositionFile =
         isUnreplicated ? EndPositionFile.create(disk, writer.getEndPosition()) : null;
-    return new WriteAheadLog(runtime, segmentBytes, archive, lastSegmentFile, endPositionFile, writer);
+    return new WriteAheadLog(
+        runtime, segmentBytes, archive, lastSegmentFile, endPositionFile, writer);
   }
 
   /** Queues {@code payload} for the next {@link #sync} and returns its position. */

@@ -135,6 +135,46 @@ class CatchUpTest {
     cluster.verifyConvergence();
   }
 
+  @Test
+  void waitsForFollowerThatDiedWhileTheOtherWasExcluded() {
+    var cluster = ReplicaCluster.startCluster(1, SLOW_TRANSFER, NODES, 1);
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(40), VALUE_BYTES);
+    cluster.waitUntilCaughtUp();
+    var cut = cluster.getNetwork().cutRoutes(Route.matchNode(ABSENT));
+    cluster.waitForWrites(600);
+    cluster.getMachine(NODES.get(1)).cutPower();
+    cluster.getScheduler().runFor(Duration.ofSeconds(5));
+    cut.heal();
+
+    verifyWaitForNode(cluster, NODES.get(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsAfterPowerCutDuringCopyThatAnotherNodeDoesNotSurvive(boolean hasLostDisk) {
+    ReplicaCluster cluster = startClusterAfterLongAbsence();
+    if (hasLostDisk) {
+      cluster.getMachine(ABSENT).getDisk().wipe();
+    }
+    cluster.startNode(ABSENT);
+    waitForTransferredBytes(cluster, STATE_BYTES * 3 / 4);
+
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.startNode(NODES.get(1));
+    cluster.startNode(ABSENT);
+
+    verifyWaitForNode(cluster, LEADER);
+  }
+
+  private static void verifyWaitForNode(ReplicaCluster cluster, NodeId awaitedNode) {
+    List<Long> initialCounts = cluster.getAcknowledgedCounts();
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getAcknowledgedCounts()).isEqualTo(initialCounts);
+
+    cluster.startNode(awaitedNode);
+    cluster.verifyConvergence();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void resumesAfterAnotherNodeDiesDuringCopy(int deadIndex) {

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;
-import dev.anabranch.cluster.wal.LogPosition;
-import dev.anabranch.cluster.wal.LogScanner;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.wal.LogPosition;
+import dev.anabranch.cluster.wal.LogScanner;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.environment.VirtualMachine;
@@ -19,8 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest {
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
@@ -115,7 +115,8 @@ class DiskFaultTest {
     machine.cutPower();
     String path = listSegments(machine).getLast();
     Disk disk = machine.startProcess().getDisk();
-    long lastOffset = LogPosition.getOffset(LogScanner.scanLog(disk, (_, _) -> {}).endPosition()) - 1L;
+    long lastOffset =
+        LogPosition.getOffset(LogScanner.scanLog(disk, (_, _) -> {}).endPosition()) - 1L;
     if (isTruncated) {
       try (DiskFile file = disk.openFile(path)) {
         file.truncate(lastOffset);
@@ -132,7 +133,9 @@ class DiskFaultTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void startsOnlyReplicaAfterPowerCutDuringSync(int syncIndex) {
-    var cluster = ReplicaCluster.startCluster(syncIndex, SMALL_LOG.withUnreplicated(true), List.of(LEADER), 1);
+    var cluster =
+        ReplicaCluster.startCluster(
+            syncIndex, SMALL_LOG.withUnreplicated(true), List.of(LEADER), 1);
     cluster.waitForWrites(100);
     VirtualMachine machine = cluster.getMachine(LEADER);
     machine.getDisk().cutPowerDuringSync(syncIndex);

@@ -110,7 +110,9 @@ class MemberChangeTest {
       value = "Former members on disk copies that reach no current member form a second group",
       withExceptions = AssertionError.class)
   void keepsIsolatedFormerMembersOnDiskCopiesFromElectingOutdatedOne() {
-    cluster.getNetwork().cutRoutes(route -> isBetween(route, NODES.subList(0, 1), NODES.subList(3, 6)));
+    cluster
+        .getNetwork()
+        .cutRoutes(route -> isBetween(route, NODES.subList(0, 1), NODES.subList(3, 6)));
     startFormerMembersOnCopies();
     cluster.getMachine(NODES.get(0)).resumeProcess();
     cluster

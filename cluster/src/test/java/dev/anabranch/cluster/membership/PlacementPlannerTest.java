@@ -106,15 +106,21 @@ final class PlacementPlannerTest {
 
   @Property(tries = 100)
   void firstThreeOfFiveMetadataVotersStayInDistinctZones(
-      @ForAll @IntRange(min = 6, max = 12) int nodeCount, @ForAll @IntRange(max = 4) int deadIndex) {
+      @ForAll @IntRange(min = 6, max = 12) int nodeCount,
+      @ForAll @IntRange(max = 4) int deadIndex) {
     List<Member> members = new ArrayList<>(createMembers(nodeCount, 3));
     List<String> voters = List.of("n0", "n3", "n1", "n4", "n2");
     members.set(
-        deadIndex, members.get(deadIndex).toBuilder().setState(MemberState.MEMBER_STATE_DEAD).build());
+        deadIndex,
+        members.get(deadIndex).toBuilder().setState(MemberState.MEMBER_STATE_DEAD).build());
 
     List<String> planned = PlacementPlanner.planMetadataVoters(members, voters, 5);
 
-    assertThat(countZones(members.stream().filter(member -> planned.subList(0, 3).contains(member.getName())).toList()))
+    assertThat(
+            countZones(
+                members.stream()
+                    .filter(member -> planned.subList(0, 3).contains(member.getName()))
+                    .toList()))
         .isEqualTo(3);
     assertThat(PlacementPlanner.planMetadataVoters(members, planned, 5)).isEqualTo(planned);
   }

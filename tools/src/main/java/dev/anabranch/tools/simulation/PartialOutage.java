@@ -54,7 +54,7 @@ final class PartialOutage {
     if (options.nodesPerSite() < 3 || random.nextBoolean()) {
       loseSite(namespaces);
     } else {
-      loseNodes(DeploymentGenerator.trustsRestartedDisks(options));
+      loseNodes(namespaces, DeploymentGenerator.trustsRestartedDisks(options));
     }
     for (String namespace : namespaces) {
       runProbe(namespace, options.settings().getAutomaticFailover());
@@ -77,14 +77,7 @@ final class PartialOutage {
     if (survivors.stream().anyMatch(survivor -> isCatchingUp(survivor, namespaces))) {
       // A restarted site waits for a lost one by design: its disks could be old copies.
       replicationCut.heal();
-      for (SimulatedSite survivor : survivors) {
-        survivor
-            .getClient()
-            .pollUntil(
-                "the catch-up of " + survivor.getName(),
-                () -> isCatchingUp(survivor, namespaces),
-                isCatchingUp -> !isCatchingUp);
-      }
+      awaitCatchUp(namespaces);
       cutReplication(site);
       awaitRecovery();
     }
@@ -92,6 +85,17 @@ final class PartialOutage {
     site.isolate();
     site.cutPower();
     coverage.addCount("outage.site", 1);
+  }
+
+  private void awaitCatchUp(List<String> namespaces) {
+    for (SimulatedSite survivor : survivors) {
+      survivor
+          .getClient()
+          .pollUntil(
+              "the catch-up of " + survivor.getName(),
+              () -> isCatchingUp(survivor, namespaces),
+              isCatchingUp -> !isCatchingUp);
+    }
   }
 
   private NetworkFault cutReplication(SimulatedSite site) {
@@ -108,12 +112,19 @@ final class PartialOutage {
 
   /**
    * One node of each site is lost. In some sites it is the only casualty of a power cut if disks
-   * are trusted, and otherwise a second node restarts later.
+   * are trusted. Otherwise that stops the site, so it happens to one site only, from which the
+   * namespaces must fail over, and at the others a second node restarts later.
    */
-  private void loseNodes(boolean trustsDisks) {
+  private void loseNodes(List<String> namespaces, boolean trustsDisks) {
     List<SimulatedSite> sitesWithPowerCut =
         survivors.stream().filter(_ -> random.nextInt(3) == 0).toList();
     awaitRecovery();
+    SimulatedSite waitingSite =
+        trustsDisks || sitesWithPowerCut.isEmpty() ? null : sitesWithPowerCut.getFirst();
+    if (waitingSite != null) {
+      survivors.remove(waitingSite);
+      awaitCatchUp(namespaces);
+    }
     for (SimulatedSite site : survivors) {
       List<SimulatedNode> nodes = new ArrayList<>(site.getNodes());
       nodes.remove(random.nextInt(nodes.size())).getMachine().cutPower();
@@ -128,7 +139,19 @@ final class PartialOutage {
         scenario.getScheduler().schedule(RETRY_INTERVAL, () -> nodes.forEach(SimulatedNode::start));
       }
     }
+    if (waitingSite != null) {
+      cutPowerAndLoseNode(waitingSite);
+    }
     coverage.addCount("outage.nodes", 1);
+  }
+
+  private void cutPowerAndLoseNode(SimulatedSite site) {
+    scenario.runFor(EXCLUSION_TIME);
+    List<SimulatedNode> nodes = new ArrayList<>(site.getNodes());
+    nodes.remove(random.nextInt(nodes.size()));
+    site.cutPower();
+    scenario.getScheduler().schedule(RETRY_INTERVAL, () -> nodes.forEach(SimulatedNode::start));
+    coverage.addCount("outage.waiting-site", 1);
   }
 
   /** A replica that has yet to recover waits for a lost voter by design: its disk could be old. */

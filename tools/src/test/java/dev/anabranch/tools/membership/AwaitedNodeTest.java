@@ -143,7 +143,9 @@ final class AwaitedNodeTest {
   private SimulatedNode restartAllNodesButOne(String site) {
     SimulatedNode lostNode = scenario.getSite(site).getNodes().getLast();
     scenario.getSites().forEach(SimulatedSite::cutPower);
-    scenario.getNodes().stream().filter(node -> !node.equals(lostNode)).forEach(SimulatedNode::start);
+    scenario.getNodes().stream()
+        .filter(node -> !node.equals(lostNode))
+        .forEach(SimulatedNode::start);
     scenario.runFor(WAIT_TIME);
     return lostNode;
   }

@@ -31,8 +31,8 @@ import java.util.function.Predicate;
  * stored that change. A replica on an old copy does not know either, so it first waits for {@link
  * RemovalNotices}.
  *
- * <p>A voter whose disk hangs compares its log without storing its vote. A majority must still store
- * theirs.
+ * <p>A voter whose disk hangs compares its log without storing its vote. A majority must still
+ * store theirs.
  */
 final class Ballot {
   private final NodeId candidate;

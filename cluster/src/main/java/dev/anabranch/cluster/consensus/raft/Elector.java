@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * leader refuses both. A replica that is cut off therefore cannot depose a leader.
  *
  * <p>A vote is sent, and an election is won, only once the vote is durable. A replica whose disk
- * hangs also sends an unsynced vote, which only the comparison of logs can use. A replica grants one
- * request per term, not even the same candidate's second: that candidate may have lost its disk.
+ * hangs also sends an unsynced vote, which only the comparison of logs can use. A replica grants
+ * one request per term, not even the same candidate's second: that candidate may have lost its
+ * disk.
  */
 final class Elector {
   private static final int LEADER_ALIVE_TICKS = 5;
@@ -226,15 +227,17 @@ final class Elector {
   }
 
   /**
-   * A replica without complete state cannot lead, so it demands no more than what is committed.
-   * One whose disk hangs demands no more than what it has synced. None of their later entries has
+   * A replica without complete state cannot lead, so it demands no more than what is committed. One
+   * whose disk hangs demands no more than what it has synced. None of their later entries has
    * counted towards a commit.
    */
   private boolean isLogSufficient(VoteRequest request) {
     ReplicatedState replicatedState = context.replicatedState();
     long lastIndex =
         storage.isStalled()
-            ? Math.max(storage.getMaxDurableIndex(), Math.min(state.getCommitIndex(), storage.getLastIndex()))
+            ? Math.max(
+                storage.getMaxDurableIndex(),
+                Math.min(state.getCommitIndex(), storage.getLastIndex()))
             : storage.getLastIndex();
     EntryId localEntry =
         replicatedState.isComplete()
@@ -283,7 +286,8 @@ final class Elector {
   }
 
   private void sendUnsyncedVote(NodeId candidate, long ballotId) {
-    VoteResponse.Builder response = state.createVote().setBallotId(ballotId).setGrantedUnsynced(true);
+    VoteResponse.Builder response =
+        state.createVote().setBallotId(ballotId).setGrantedUnsynced(true);
     state.sendMessage(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }
 

@@ -156,9 +156,7 @@ final class Follower {
   }
 
   private void sendToLeader(AppendResponse.Builder response) {
-    response
-        .setRound(round)
-        .setRecoveryNonce(state.getRecoveryNonce());
+    response.setRound(round).setRecoveryNonce(state.getRecoveryNonce());
     if (!candidates.isEmpty()) {
       response.addAllCandidates(GroupMembers.encodeMembers(candidates));
       candidates.clear();

@@ -29,7 +29,10 @@ public record GroupMembers(
     learners = List.copyOf(learners);
     suspendedVoters = List.copyOf(suspendedVoters);
     excludedVoters = List.copyOf(excludedVoters);
-    formerVoters = List.copyOf(formerVoters.subList(Math.max(0, formerVoters.size() - MAX_FORMER_VOTER_COUNT), formerVoters.size()));
+    formerVoters =
+        List.copyOf(
+            formerVoters.subList(
+                Math.max(0, formerVoters.size() - MAX_FORMER_VOTER_COUNT), formerVoters.size()));
   }
 
   public GroupMembers(List<NodeId> voters, List<NodeId> learners) {
@@ -42,7 +45,7 @@ public record GroupMembers(
         decodeMembers(members.getLearnersList()),
         decodeMembers(members.getSuspendedVotersList()),
         decodeMembers(members.getExcludedVotersList()),
- decodeMembers(members.getFormerVotersList()));
+        decodeMembers(members.getFormerVotersList()));
   }
 
   public static NodeId decodeMember(Member member) {
@@ -59,7 +62,7 @@ public record GroupMembers(
         .addAllLearners(encodeMembers(learners))
         .addAllSuspendedVoters(encodeMembers(suspendedVoters))
         .addAllExcludedVoters(encodeMembers(excludedVoters))
-.addAllFormerVoters(encodeMembers(formerVoters))
+        .addAllFormerVoters(encodeMembers(formerVoters))
         .build();
   }
 
@@ -88,14 +91,19 @@ public record GroupMembers(
   public GroupMembers withLearner(NodeId node) {
     return isMember(node)
         ? this
-        : new GroupMembers(voters, addNode(learners, node), suspendedVoters, excludedVoters, formerVoters);
+        : new GroupMembers(
+            voters, addNode(learners, node), suspendedVoters, excludedVoters, formerVoters);
   }
 
   public GroupMembers withVoter(NodeId node) {
     return voters.contains(node)
         ? this
         : new GroupMembers(
-            addNode(voters, node), removeNode(learners, node), suspendedVoters, excludedVoters, removeNode(formerVoters, node));
+            addNode(voters, node),
+            removeNode(learners, node),
+            suspendedVoters,
+            excludedVoters,
+            removeNode(formerVoters, node));
   }
 
   public GroupMembers withoutMember(NodeId node) {
@@ -104,7 +112,7 @@ public record GroupMembers(
         removeNode(learners, node),
         removeNode(suspendedVoters, node),
         removeNode(excludedVoters, node),
- voters.contains(node) ? addNode(formerVoters, node) : formerVoters);
+        voters.contains(node) ? addNode(formerVoters, node) : formerVoters);
   }
 
   static List<NodeId> decodeMembers(List<Member> members) {

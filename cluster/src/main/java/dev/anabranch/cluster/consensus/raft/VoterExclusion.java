@@ -54,6 +54,11 @@ final class VoterExclusion {
         suspendedVoters.add(voter);
       }
     }
-    return new GroupMembers(members.voters(), members.learners(), suspendedVoters, excludedVoters, members.formerVoters());
+    return new GroupMembers(
+        members.voters(),
+        members.learners(),
+        suspendedVoters,
+        excludedVoters,
+        members.formerVoters());
   }
 }

@@ -18,10 +18,6 @@ final class SiteRebuildScenarioTest {
     ScenarioOptions options = ScenarioOptions.DEFAULT.withNodesPerSite(nodesPerSite);
     FailoverFixture fixture = new FailoverFixture(options);
     Scenario scenario = fixture.scenario;
-    if (nodesPerSite == 1) {
-      // A survivor's only global voter restarts before the silent site is excluded.
-      scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
-    }
     ScenarioClient west = fixture.west.getClient();
     fixture.east.cutPower();
     west.failOverByForce();

@@ -50,9 +50,11 @@ class LastSiteTest extends ThreeSiteFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"east", "central"})
-  void returningSitesHandOverTheStrandedTail(String firstSite) {
-    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
+  @CsvSource({"east, true", "central, true", "east, false", "central, false"})
+  void returningSitesHandOverTheStrandedTail(String firstSite, boolean trustsDisks) {
+    if (trustsDisks) {
+      scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
+    }
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
     String stranded = sendSignal(east, "stranded");
@@ -62,6 +64,11 @@ class LastSiteTest extends ThreeSiteFixture {
 
     scenario.getNetwork().healAll();
     scenario.getSite(firstSite).startNodes();
+    if (!trustsDisks) {
+      scenario.runFor(RESTORE_DURATION);
+      assertThat(getNamespace(west).getDeclarationPending()).isTrue();
+      scenario.getSites().forEach(SimulatedSite::startNodes);
+    }
     scenario.waitUntil(
         "the commit of the declaration", () -> !getNamespace(west).getDeclarationPending());
     finishScenario();

@@ -97,14 +97,20 @@ class OldCopyCasesTest extends ThreeSiteFixture {
     assertThat(getSignals(west)).containsExactly(shipped);
   }
 
-  @Test
-  void standbyOnRecentCopiesIsNotTheSecondSiteOfAFailover() {
-    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
+  /** By default the failover needs global voters of east, so only its partitions stop. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyOnRecentCopiesIsNotTheSecondSiteOfAFailover(boolean trustsDisks) {
     holdReplication(east, central);
     Map<SimulatedNode, VirtualDisk.Image> images = copyDisks(west.getNodes());
     String confirmed = sendShippedSignal();
-    east.isolate();
-    east.cutPower();
+    if (trustsDisks) {
+      scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
+      east.isolate();
+      east.cutPower();
+    } else {
+      cutRoutesWithin(east);
+    }
     restartOnCopies(images);
     scenario.runFor(SETTLING_TIME);
 
@@ -135,7 +141,6 @@ class OldCopyCasesTest extends ThreeSiteFixture {
 
   @Test
   void activeSiteOnCopiesResumesWithoutADetachedSite() {
-    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     west.cutPower();
     awaitDetachment(east);
     Map<SimulatedNode, VirtualDisk.Image> images = copyDisks(east.getNodes());
@@ -196,15 +201,31 @@ class OldCopyCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void restartedActiveSiteWaitsForASiteThatFailedWithItUntilThatStartsWithEmptyDisks() {
+    String earlier = sendShippedSignal();
+    west.cutPower();
+    east.cutPower();
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(90));
+    assertThat(countWritablePartitions(east)).isZero();
+    assertThat(countWritablePartitions(central)).isZero();
+
+    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    west.startNodes();
+
+    String later = sendSignal(east, "later");
+    finishScenario();
+    assertThat(getSignals(west)).containsExactly(earlier, later);
+  }
+
+  @Test
   void copiesFromBeforeADetachmentWaitForTheDetachedSite() {
     List<SimulatedNode> replicas = new ArrayList<>(listReplicas(east));
     replicas.addAll(listReplicas(central));
     Map<SimulatedNode, VirtualDisk.Image> images = copyImages(replicas);
     String shipped = sendShippedSignal();
     // The global voters of west keep running.
-    scenario
-        .getNetwork()
-        .cutRoutes(route -> !route.isBetweenSites() && route.source().site().equals("west"));
+    cutRoutesWithin(west);
     awaitDetachment(east);
 
     restartOnCopies(images);
@@ -219,7 +240,6 @@ class OldCopyCasesTest extends ThreeSiteFixture {
 
   @Test
   void reattachedSiteFencesTheVersionsThatWereReplacedWithoutIt() throws IOException {
-    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     NetworkFault leaseCut = cutLeaseTraffic("west");
     awaitDetachment(east);
     east.cutPower();
@@ -239,7 +259,6 @@ class OldCopyCasesTest extends ThreeSiteFixture {
 
   @Test
   void bothRemainingSitesResumeAfterAPowerCutWithoutADetachedSite() {
-    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     west.cutPower();
     awaitDetachment(east);
     String earlier = sendSignal(east, "earlier");
@@ -306,8 +325,6 @@ class OldCopyCasesTest extends ThreeSiteFixture {
     isolation.heal();
     site.getClient()
         .pollUntil("the stranded tail", () -> getSignals(site), List.of(stranded)::equals);
-    // The site sends the tail to the other one, which receives it only during the restart.
-    scenario.runFor(COPY_AGE);
     east.holdReplication();
 
     restartOnCopies(images);
@@ -345,6 +362,13 @@ class OldCopyCasesTest extends ThreeSiteFixture {
       scenario.runFor(Duration.ofSeconds(4));
     }
     throw scenario.createFailure("one node always led both groups at " + site.getName());
+  }
+
+  private void cutRoutesWithin(SimulatedSite site) {
+    scenario
+        .getNetwork()
+        .cutRoutes(
+            route -> !route.isBetweenSites() && route.source().site().equals(site.getName()));
   }
 
   private NetworkFault cutLeaseTraffic(String site) {

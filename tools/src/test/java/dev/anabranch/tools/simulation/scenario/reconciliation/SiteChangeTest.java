@@ -18,7 +18,6 @@ import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
-import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
@@ -92,7 +91,6 @@ class SiteChangeTest {
 
   @Test
   void activeSiteOfTwoRestartsWithoutItsDetachedStandby() {
-    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     createNamespace("east", "west");
     scenario.getSite("west").cutPower();
     scenario.waitUntil(
