@@ -1,7 +1,11 @@
-# Superseded heartbeat details stay on disk (open)
+# Superseded heartbeat details stayed on disk
 
 - **Found by** an independent tester (a model).
 - **Symptom.** 10,000 heartbeats of 100 KB left 1.1 GiB in the store, for a history of 708 bytes.
-- **Cause.** Each heartbeat is a transition, and transitions are purged only with their run.
-- **Not fixed.** Freeing them means rewriting replicated transitions, which folds and snapshots read. A limit would fail long activities that Temporal runs.
-- **Test.** `HeartbeatStorageScenarioTest`, expected to fail.
+- **Cause.** Each heartbeat is a transition, and transitions were purged only with their run.
+- **Fix.** The head names each pending activity's last large heartbeat. The next heartbeat, or the activity's end, queues it. Once that transition has settled at all
+  sites, `HeartbeatPurge` rewrites the row without the details. Such details no longer cause checkpoints, and the extent store frees the replaced plain row. It needs format version 3.
+- **Rejected.** A limit would fail long activities that Temporal runs. Not waiting for a site behind the trimmed log would let a fork of that site win with a state that the others cannot fold.
+- **Tests.** `HeartbeatStorageScenarioTest`, which failed before; `HeartbeatPurgeTest`, also with a rollback; `ExtentStoreTest.replacementFreesThePlainRow`.
+- **Cost.** A heartbeat of 256 bytes or more takes a queue row, a read and a rewrite at each site.
+- **What remains.** The rest of each transition, about 200 bytes, stays. So do the details that were stored before the upgrade or folded by a rebuild, and all details while a site is unreachable.

@@ -41,6 +41,8 @@ final class ExtentBatch implements KeyValueWriter {
     boolean isPlain = extentKey == null || value.length > layout.maxRowBytes();
     if (isPlain) {
       writer.put(key, value);
+    } else if (layout.isReplacement().test(value)) {
+      deletePlainRow(key);
     }
     if (extentKey != null) {
       checkArgument(key.length > extentKey.length, "a row has the key of an extent");
@@ -57,9 +59,7 @@ final class ExtentBatch implements KeyValueWriter {
       writer.delete(key);
     } else if (key.length > extentKey.length
         && removeRows(extentKey, key, KeyBuilder.getSuccessor(key))) {
-      writer.delete(key);
-      byte[] value = base.get(key);
-      writer.reportDeletedBytes(value == null ? 0 : value.length);
+      deletePlainRow(key);
     }
   }
 
@@ -117,6 +117,12 @@ final class ExtentBatch implements KeyValueWriter {
     } else {
       writer.append(extentKey, records);
     }
+  }
+
+  private void deletePlainRow(byte[] key) {
+    writer.delete(key);
+    byte[] value = base.get(key);
+    writer.reportDeletedBytes(value == null ? 0 : value.length);
   }
 
   private void rewriteExtent(Extent extent) {

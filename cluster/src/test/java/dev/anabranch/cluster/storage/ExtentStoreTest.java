@@ -62,6 +62,18 @@ class ExtentStoreTest {
   }
 
   @Test
+  void replacementFreesThePlainRow() {
+    var layout = new ExtentLayout(LAYOUT.prefixLength(), 100, 1000, value -> value.length == 1);
+    ExtentStore store = ExtentStore.open(base, layout);
+    store.write(writer -> writer.put(createKey(1, 0), new byte[5_000]));
+
+    store.write(writer -> writer.put(createKey(1, 0), new byte[] {7}));
+
+    assertThat(store.get(createKey(1, 0))).containsExactly(7);
+    assertThat(readValues(base)).allMatch(value -> value.length < 100);
+  }
+
+  @Test
   void opensRowsThatWereWrittenWithoutExtents() {
     for (int extentIndex = 0; extentIndex < 5_000; extentIndex++) {
       writeRows(base, extentIndex, 0, 2);

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.child.TrimmedChildren;
 import dev.anabranch.engine.history.TransitionIds;
@@ -52,7 +53,13 @@ public final class WorkflowWriter {
   private final HeadWriter heads;
   private BiConsumer<WorkflowKey, TransitionId> purgeRequestHandler = (_, _) -> {};
   private BiConsumer<WorkflowKey, Transition> transitionListener = (_, _) -> {};
+  private SupersededHeartbeatHandler heartbeatHandler = (_, _, _) -> {};
   private boolean notifying;
+
+  /** Receives each heartbeat whose details the state no longer has after {@code supersedingId}. */
+  public interface SupersededHeartbeatHandler {
+    void handleHeartbeat(WorkflowKey key, TransitionId supersedingId, TransitionId heartbeatId);
+  }
 
   WorkflowWriter(
       LeaderSession session,
@@ -75,6 +82,10 @@ public final class WorkflowWriter {
 
   public void setPurgeRequestHandler(BiConsumer<WorkflowKey, TransitionId> handler) {
     purgeRequestHandler = handler;
+  }
+
+  public void setSupersededHeartbeatHandler(SupersededHeartbeatHandler handler) {
+    heartbeatHandler = handler;
   }
 
   /** {@code listener} receives each transition of any branch when it is staged. */
@@ -108,6 +119,10 @@ public final class WorkflowWriter {
             ? entry.getRecentEvents().addTransition(folded.transition(), after.getRun())
             : RecentEvents.EMPTY);
     entry.addFoldedRow(folded.transition().bytes());
+    if (context.getDirectory().getFormatVersion() >= FormatVersions.VERSION_3) {
+      HeartbeatDetails.trackTransition(entry.getHeadBuilder(), transition, after.getRun())
+          .forEach(id -> heartbeatHandler.handleHeartbeat(entry.getKey(), transition.getId(), id));
+    }
     writeCheckpointIfDue(entry);
     boolean startsSegment =
         transition.getId().getFailoverVersion() != transition.getParentId().getFailoverVersion();
@@ -132,6 +147,7 @@ public final class WorkflowWriter {
   void replaceState(WorkflowEntry entry, WorkflowState state, List<RunChange> runChanges) {
     WorkflowState before = entry.getState();
     entry.setState(state, RecentEvents.EMPTY);
+    entry.getHeadBuilder().clearLastHeartbeatIds();
     timers.resetRow(entry);
     heads.writeHead(entry);
     publishChange(entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));

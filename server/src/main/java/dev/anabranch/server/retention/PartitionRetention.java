@@ -36,6 +36,7 @@ public final class PartitionRetention {
   private final SettlementBarrier barrier;
   private final TombstoneQueue tombstones;
   private final PurgeQueue purges;
+  private final HeartbeatPurge heartbeats;
   private final RollbackExpiry rollbackExpiry;
   private final Set<String> droppedNamespaceIds = new HashSet<>();
   private final Set<String> dueNamespaceIds = new TreeSet<>();
@@ -56,6 +57,7 @@ public final class PartitionRetention {
     this.barrier = new SettlementBarrier(store, router, partitionCount);
     this.tombstones = new TombstoneQueue(store, settlements, barrier);
     this.purges = new PurgeQueue(store, settlements, tombstones);
+    this.heartbeats = new HeartbeatPurge(store, settlements);
   }
 
   /** Serves the calls of other partitions' retention at partition leaders. */
@@ -72,6 +74,7 @@ public final class PartitionRetention {
     store.addStateListener(tombstones::handleStateChange);
     store.addStateListener(settlementReporter::handleStateChange);
     store.getWriter().setPurgeRequestHandler(purges::addRequest);
+    store.getWriter().setSupersededHeartbeatHandler(heartbeats::addRequest);
     store.getWriteGate().addWritableListener(dueNamespaceIds::add);
     session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
   }
@@ -81,6 +84,7 @@ public final class PartitionRetention {
       if (!namespace.getDeleted()) {
         expiry.sweepNamespace(namespace.getId());
         purges.sweepNamespace(namespace.getId());
+        heartbeats.sweepNamespace(namespace.getId());
         tombstones.sweepNamespace(namespace.getId());
         rollbackExpiry.sweepNamespace(namespace);
       } else if (droppedNamespaceIds.add(namespace.getId())) {
@@ -104,6 +108,7 @@ public final class PartitionRetention {
     }
     dueNamespaceIds.addAll(expiry.listPendingNamespaceIds());
     dueNamespaceIds.addAll(purges.listPendingNamespaceIds());
+    dueNamespaceIds.addAll(heartbeats.listPendingNamespaceIds());
     dueNamespaceIds.addAll(tombstones.listPendingNamespaceIds());
     List<NamespaceRecord> namespaces =
         dueNamespaceIds.stream().map(directory::findById).filter(Objects::nonNull).toList();

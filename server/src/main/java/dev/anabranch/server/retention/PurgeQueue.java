@@ -75,7 +75,7 @@ final class PurgeQueue implements RowSweep.RowHandler {
             });
   }
 
-  private static TransitionId readId(KeyParser fields) {
+  static TransitionId readId(KeyParser fields) {
     return TransitionIds.createId(fields.readLong(), fields.readLong());
   }
 

@@ -44,6 +44,8 @@ public enum PartitionTable {
   PURGE(0x19),
   /** (namespace ID, time, workflow ID): the purge boundary of a tombstone at that time. */
   TOMBSTONE(0x1a),
+  /** (namespace ID, superseding ID, transition ID, workflow ID): obsolete heartbeat details. */
+  HEARTBEAT_PURGE(0x1e),
   /** Origin logs. The replication package defines the keys. */
   REPLICATION_LOG(0x20),
   /** The descriptor of each origin log. The replication package defines the keys. */

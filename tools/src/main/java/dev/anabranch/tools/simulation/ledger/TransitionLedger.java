@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.ledger;
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
+import dev.anabranch.server.partition.HeartbeatDetails;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
@@ -94,14 +95,19 @@ public final class TransitionLedger {
         rowsByKey.computeIfAbsent(
             ByteString.copyFrom(key), _ -> new Row(content, addTransition(site, key, content)));
     verify(
-        row.value().equals(content)
-            || row.transition()
-                .getTransition()
-                .equals(row.transition().getTree().restoreParent(parseTransition(content))),
+        row.value().equals(content) || isOtherForm(row.transition(), parseTransition(content)),
         "%s stores other content for %s",
         site,
         row.transition());
     return row.transition();
+  }
+
+  /** {@code StateFoldInvariant} checks that no state lacks the details of a heartbeat. */
+  private static boolean isOtherForm(StoredTransition original, Transition copy) {
+    Transition expected = original.getTransition();
+    return copy.getHeartbeatDetailsRemoved()
+        ? copy.equals(HeartbeatDetails.removeDetails(expected))
+        : expected.equals(original.getTree().restoreParent(copy));
   }
 
   /**

@@ -10,7 +10,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk space of an activity's heartbeats. */
 final class HeartbeatStorageScenarioTest extends MemoryFixture {
@@ -21,10 +20,6 @@ final class HeartbeatStorageScenarioTest extends MemoryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The details of every heartbeat stay on disk until their run is deleted, and count towards no limit",
-      withExceptions = AssertionError.class)
   void supersededDetailsAreFreed() {
     String queueName = OversizedHistoryScenarioTest.QUEUE_NAME;
     ManualTasks.startWorkflow(scenario, "shipment", queueName);

@@ -1,0 +1,118 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Sites free the details of a heartbeat only when no branch can need them. */
+class HeartbeatPurgeTest extends ThreeSiteFixture {
+  private static final String PADDING = "x".repeat(10_000);
+
+  private final ByteString taskToken = startActivity();
+
+  @Test
+  void everySiteKeepsOnlyTheLastDetailsUntilTheActivityEnds() {
+    for (int index = 0; index < 10; index++) {
+      sendHeartbeat("heartbeat-" + index);
+    }
+    scenario.runFor(Duration.ofSeconds(20));
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(countLargeTransitions(site)).isOne();
+      assertThat(getDetails(site)).isEqualTo("heartbeat-9" + PADDING);
+    }
+
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
+            RespondActivityTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(taskToken)
+                .build());
+    scenario.runFor(Duration.ofSeconds(20));
+
+    scenario.getSites().forEach(site -> assertThat(countLargeTransitions(site)).isZero());
+  }
+
+  @Test
+  void rollbackRestoresTheDetailsThatTheLosingBranchSuperseded() {
+    sendHeartbeat("first");
+    sendHeartbeat("shared");
+    scenario.runFor(Duration.ofSeconds(20));
+    east.holdReplication();
+    sendHeartbeat("lost");
+    scenario.runFor(Duration.ofSeconds(20));
+    central.getClient().failOverByForce();
+    sendSignal(central, "winning");
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(listRollbacks(east)).isNotEmpty();
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(getDetails(site)).isEqualTo("shared" + PADDING);
+      assertThat(countRows(site, PartitionTable.HEARTBEAT_PURGE)).isZero();
+    }
+  }
+
+  private ByteString startActivity() {
+    startReplicated(AWAIT_RELEASE);
+    Command.Builder command =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK);
+    command
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setActivityId("upload")
+        .setTaskQueue(RequestFactory.TASK_QUEUE)
+        .setStartToCloseTimeout(Durations.fromHours(1))
+        .getActivityTypeBuilder()
+        .setName("Upload");
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+            RespondWorkflowTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(pollWorkflowTask(east).getTaskToken())
+                .addCommands(command)
+                .build());
+    return pollActivityTask(east).getTaskToken();
+  }
+
+  private void sendHeartbeat(String text) {
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getRecordActivityTaskHeartbeatMethod(),
+            RecordActivityTaskHeartbeatRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(taskToken)
+                .setDetails(TextPayloads.encodeText(text + PADDING))
+                .build());
+  }
+
+  private static String getDetails(SimulatedSite site) {
+    return TextPayloads.decodeText(
+        site.getClient()
+            .describeRun(WORKFLOW_ID, "")
+            .getPendingActivities(0)
+            .getHeartbeatDetails());
+  }
+
+  private static long countLargeTransitions(SimulatedSite site) {
+    return readRows(site, PartitionTable.TRANSITION).stream()
+        .filter(row -> row.size() > PADDING.length())
+        .count();
+  }
+}
