@@ -5,7 +5,8 @@
 - **Cause.** The budgets were constants.
 - **Fix.** The budgets for large loads, background loads, resets and rebuilds are each a sixteenth of the heap, up to the former 128 MiB.
   Those for queries and history reads shrink below a heap of 1 GiB.
-- **Rejected.** Refusing a heap under 1 GiB. Nodes with small payloads run well in 256 to 512 MiB, and would no longer start.
-- **Test.** `MemoryBudgetScenarioTest.smallHeapLoadsOneLargeWorkflowAtATime`. The mix of eight kinds of call was not run again.
+  One operation at the size limits needs hundreds of MiB whatever the budgets, so a node whose client or peer port is beyond loopback refuses a heap under 1 GiB.
+- **Rejected.** Refusing it on loopback too. Many nodes on one machine run well in 256 to 512 MiB with small payloads. They log a warning.
+- **Test.** `MemoryBudgetScenarioTest.smallHeapLoadsOneLargeWorkflowAtATime` and `StartupChecksTest.aListenerBeyondLoopbackNeedsAHeapOfOneGibibyte`. The mix of eight kinds of call was not run again.
 - **Cost.** With a heap of 1 GiB, one large workflow loads at a time instead of three.
-- **Still open.** The budgets for requests and responses in transit are constants, and one operation at the size limits needs hundreds of MiB.
+- **Still open.** Large calls can exhaust a smaller heap of a node on loopback.

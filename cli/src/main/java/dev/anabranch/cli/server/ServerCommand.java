@@ -1,5 +1,6 @@
 package dev.anabranch.cli.server;
 
+import dev.anabranch.server.node.HeapRequirement;
 import dev.anabranch.server.config.ConfigFile;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.node.ServerMain;
@@ -77,6 +78,7 @@ public final class ServerCommand implements Callable<Integer> {
             restored, insecure, backupDirectory, allSitesLost, configFile, acceptDataLoss);
     if (checkOnly) {
       ServerProcess.checkConfig(config, options);
+      HeapRequirement.checkHeap(config, Runtime.getRuntime().maxMemory());
       command
           .commandLine()
           .getOut()

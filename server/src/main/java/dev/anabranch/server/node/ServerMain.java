@@ -51,6 +51,7 @@ public final class ServerMain {
       NodeConfig config, ServerOptions options, Consumer<ServerProcess> readinessListener)
       throws IOException {
     ProcessLogging.configureLogging(config);
+    HeapRequirement.checkHeap(config, Runtime.getRuntime().maxMemory());
     new ServerSupervisor(config, options).runServers(readinessListener);
   }
 

@@ -37,6 +37,17 @@ final class StartupChecksTest {
     ServerProcess.checkConfig(config, new ServerOptions(false, true));
   }
 
+  @ParameterizedTest
+  @CsvSource({"listen.client", "listen.peer"})
+  void aListenerBeyondLoopbackNeedsAHeapOfOneGibibyte(String key) {
+    NodeConfig config = createBuilder().setValue(key, "0.0.0.0:0").build();
+
+    assertThatThrownBy(() -> HeapRequirement.checkHeap(config, 512 << 20))
+        .hasMessageContainingAll("512 MiB", "-Xmx1g");
+    HeapRequirement.checkHeap(config, 910 << 20);
+    HeapRequirement.checkHeap(createBuilder().build(), 512 << 20);
+  }
+
   @Test
   void aMissingCertificateIsNamed() {
     Path missingFile = directory.resolve("missing.pem");
