@@ -1,7 +1,10 @@
 package dev.anabranch.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import org.junit.jupiter.api.condition.OS;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.HealthProbe;
 import dev.anabranch.tools.cluster.Polling;
@@ -45,6 +48,10 @@ class ServerClassPathIT {
       assertThat(Path.of("target/lib"))
           .isDirectoryContaining("glob:**/anabranch-server-*")
           .isDirectoryNotContaining("glob:**/{anabranch-tools,anabranch-examples,temporal-sdk}-*");
+      if (OS.LINUX.isCurrentOs()) {
+        assertThat(Files.readString(Path.of("/proc/" + process.pid() + "/environ"), ISO_8859_1))
+            .contains("MALLOC_ARENA_MAX=");
+      }
     } finally {
       process.destroyForcibly().waitFor();
     }

@@ -2,6 +2,7 @@ package dev.anabranch.tools.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.HashMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.anabranch.tools.cluster.ClusterStatus.NodeState;
@@ -138,10 +139,11 @@ public final class LocalCluster implements SiteControl, AutoCloseable {
       if (!process.isRunning()) {
         List<String> arguments = new ArrayList<>(List.of(serverArguments));
         arguments.addAll(List.of("--config", directory.getConfigFile(node).toString()));
-        Map<String, String> environment =
-            state.options().emulateDisks()
-                ? directory.getDiskEmulator(node).prepareStart()
-                : Map.of();
+        // As in bin/anabranch.
+        Map<String, String> environment = new HashMap<>(Map.of("MALLOC_ARENA_MAX", "2"));
+        if (state.options().emulateDisks()) {
+          environment.putAll(directory.getDiskEmulator(node).prepareStart());
+        }
         process.start(
             jvmOptions, NODE_MAIN_CLASS, arguments, environment, state.getCoresOfNode(node));
       }
