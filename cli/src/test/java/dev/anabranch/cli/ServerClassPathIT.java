@@ -3,17 +3,17 @@ package dev.anabranch.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
-import org.junit.jupiter.api.condition.OS;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.HealthProbe;
 import dev.anabranch.tools.cluster.Polling;
 import dev.anabranch.tools.cluster.Ports;
 import io.temporal.client.WorkflowOptions;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class ServerClassPathIT {

@@ -1,8 +1,8 @@
 package dev.anabranch.cli.server;
 
-import dev.anabranch.server.node.HeapRequirement;
 import dev.anabranch.server.config.ConfigFile;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.node.HeapRequirement;
 import dev.anabranch.server.node.ServerMain;
 import dev.anabranch.server.node.ServerOptions;
 import dev.anabranch.server.node.ServerProcess;

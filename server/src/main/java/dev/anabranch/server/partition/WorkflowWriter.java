@@ -1,12 +1,12 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.child.TrimmedChildren;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.RunFate;

@@ -1,16 +1,17 @@
 package dev.anabranch.server.store;
 
-import java.util.Arrays;
-import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.storage.ExtentLayout;
 import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.protocol.transition.Transition;
+import java.util.Arrays;
 
 /** Keeps all transitions of a workflow ID in one extent of the node's store. */
 public final class HistoryExtents {
   /** An extent holds about 400 steps with payloads of 256 bytes. */
   public static final ExtentLayout LAYOUT =
-      new ExtentLayout(HistoryExtents::getPrefixLength, 32 << 10, 512 << 10, HistoryExtents::isReplacement);
+      new ExtentLayout(
+          HistoryExtents::getPrefixLength, 32 << 10, 512 << 10, HistoryExtents::isReplacement);
 
   /** The group number precedes the table. */
   private static final int TABLE_OFFSET = Short.BYTES;

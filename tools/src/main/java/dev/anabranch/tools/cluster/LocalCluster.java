@@ -2,7 +2,6 @@ package dev.anabranch.tools.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.HashMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.anabranch.tools.cluster.ClusterStatus.NodeState;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -3,12 +3,12 @@ package dev.anabranch.tools.simulation.ledger;
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
-import dev.anabranch.server.partition.HeartbeatDetails;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.HeartbeatDetails;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.tools.simulation.environment.Scheduler;

@@ -231,6 +231,27 @@ final class StoredWorkScenarioTest extends MemoryFixture {
         .isEqualTo(runCount + 1);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A switch describes all lost inputs and steps in one row, whose size has no bound",
+      withExceptions = AssertionError.class)
+  void switchDescribesALongTailInBoundedRows() {
+    startWorkflow(createStart(WORKFLOW_ID, 1));
+    scenario.awaitReplication();
+    east.holdReplication();
+    for (int index = 0; index < 1_100; index++) {
+      east.getClient().signalWorkflow(WORKFLOW_ID, "x".repeat(1_000));
+    }
+    central.getClient().failOverByForce();
+    central.getClient().signalWorkflow(WORKFLOW_ID, "winning");
+
+    scenario.healFaults();
+    scenario.getScheduler().runUntil("the switch", () -> countRows(PartitionTable.ROLLBACK) > 0);
+
+    assertThat(east.getClient().listRollbacks().getFirst().getSerializedSize())
+        .isLessThan(MEBIBYTE);
+  }
+
   private List<WorkflowExecution> createRuns() {
     List<WorkflowExecution> runs = new ArrayList<>();
     for (int index = 0; index < RUN_COUNT; index++) {

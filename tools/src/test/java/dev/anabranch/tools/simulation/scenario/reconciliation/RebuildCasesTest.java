@@ -21,6 +21,7 @@ import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.VersionClaimed;
+import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.worker.Step;
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +67,7 @@ class RebuildCasesTest extends ThreeSiteFixture {
         TransitionRecord.newBuilder().setVersionClaimed(VersionClaimed.getDefaultInstance());
     Transition unknown = createChild(parent, sequence + 1, TransitionRecord.newBuilder());
     appendToEastLog(
+        scenario,
         List.of(
             unknown,
             createChild(unknown, sequence + 2, claim),
@@ -88,8 +90,7 @@ class RebuildCasesTest extends ThreeSiteFixture {
     assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_TASK_STARTED)).isEmpty();
   }
 
-  private static Transition createChild(
-      Transition parent, long sequence, TransitionRecord.Builder record) {
+  static Transition createChild(Transition parent, long sequence, TransitionRecord.Builder record) {
     return parent.toBuilder()
         .setParentId(parent.getId())
         .setId(parent.getId().toBuilder().setOriginSequence(sequence))
@@ -99,7 +100,7 @@ class RebuildCasesTest extends ThreeSiteFixture {
   }
 
   /** Continues east's log, as a release with a new kind of record would. */
-  private void appendToEastLog(List<Transition> transitions) {
+  static void appendToEastLog(Scenario scenario, List<Transition> transitions) {
     TransitionId lastId = transitions.getLast().getId();
     LogSegment.Builder segment =
         LogSegment.newBuilder()
@@ -115,7 +116,8 @@ class RebuildCasesTest extends ThreeSiteFixture {
             .setNamespaceId(scenario.getLedger().getTree(WORKFLOW_ID).getKey().namespaceId())
             .setCompressedSegment(ByteString.copyFrom(Zstd.compress(segment.build().toByteArray())))
             .build();
-    GroupRouter router = east.getNodes().getFirst().findNode().getMembership().getRouter();
+    GroupRouter router =
+        scenario.getSite("east").getNodes().getFirst().findNode().getMembership().getRouter();
     scenario
         .getScheduler()
         .awaitResult(
