@@ -21,6 +21,7 @@ import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -30,6 +31,7 @@ import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.update.v1.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accounts on the winning branch for an input that only losing branches have (R7).
@@ -68,6 +70,21 @@ public final class ReinjectionHandler {
   /** Returns whether the open run has a re-injected update that awaits a worker. */
   public static boolean hasUndecidedUpdate(WorkflowState state) {
     return Runs.isOpen(state.getRun()) && Updates.hasReinjectedUpdate(state.getRun());
+  }
+
+  /**
+   * Returns whether {@code occurrence}, the last on the winning branch, accounts for {@code input}.
+   * The retry of a cancel that found its run closed does not replace an attempt that had an effect.
+   */
+  public static boolean isAccountedFor(WorkflowInput input, @Nullable InputOccurrence occurrence) {
+    if (occurrence == null) {
+      return false;
+    }
+    boolean foundClosedRun =
+        InputIds.isCancel(input.getReceipt().getInputId())
+            && occurrence.getDisposition() == INPUT_DISPOSITION_REFUSED
+            && !occurrence.getReinjected();
+    return !foundClosedRun || input.getReceipt().getFoundClosedRun();
   }
 
   /** Returns the other IDs under which the chain of {@code run} can have {@code input}. */

@@ -41,6 +41,10 @@ public final class InputIds {
     return SIGNAL_PREFIX + requestId;
   }
 
+  public static boolean isCancel(String inputId) {
+    return inputId.startsWith(CANCEL_PREFIX);
+  }
+
   public static String forCancel(String requestId) {
     return CANCEL_PREFIX + requestId;
   }

@@ -172,7 +172,7 @@ final class Reinjection {
     List<WorkflowInput> absentInputs = new ArrayList<>();
     for (WorkflowInput input : inputs) {
       // A tree is reclaimed only when its winner has all its inputs.
-      if (lookup.findOccurrence(getInputId(input)) == null
+      if (!ReinjectionHandler.isAccountedFor(input, lookup.findOccurrence(getInputId(input)))
           && TransitionIds.isAfter(
               input.getReceipt().getOriginId(), entry.getHead().getGcWatermarkId())) {
         absentInputs.add(input);
