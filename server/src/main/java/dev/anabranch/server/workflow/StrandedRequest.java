@@ -30,6 +30,16 @@ import java.util.concurrent.CompletableFuture;
  * the retry period, an application has seen that attempt fail or time out.
  */
 record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors) {
+  /** Like {@link #checkRefusal}, for a read that a site also serves while it is not active. */
+  <R> CompletableFuture<R> checkPoll(Throwable failure) {
+    return ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+            && !call.hasStayedWritable()
+        ? CompletableFuture.failedFuture(
+            new ApiException(
+                Code.UNAVAILABLE, "This site is not active, and has not received the update."))
+        : checkRefusal(failure);
+  }
+
   /** Fails with {@code failure} if the refusal stands, and otherwise with {@code UNAVAILABLE}. */
   <R> CompletableFuture<R> checkRefusal(Throwable failure) {
     ApiException error = ApiException.fromFailure(failure);

@@ -164,7 +164,7 @@ public final class WorkflowEndpoint {
     if (request instanceof PollWorkflowExecutionUpdateRequest) {
       response =
           response.exceptionallyCompose(
-              failure -> new StrandedRequest(call, request, lagWindowErrors).checkRefusal(failure));
+              failure -> new StrandedRequest(call, request, lagWindowErrors).checkPoll(failure));
     }
     return response.thenCompose(result -> branchVerifier.verifyResponse(call, result));
   }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Tasks from a losing branch are never dispatched. A site extends only its winning tip, a task is
@@ -110,7 +111,11 @@ final class WinningBranchDispatchInvariant implements Invariant {
     TaskToken token = PartitionRows.parseRow(TaskToken.parser(), request.getTaskToken());
     WorkflowTree tree = ledger.getTree(token.getWorkflowId());
     StoredTransition start = tree.findTransition(token.getStartTransitionId());
-    List<StoredTransition> tips = tree.getTipsSince(call.site(), call.startNanos());
+    // A standby relays the call to the active site, whose acknowledgement claims the branch.
+    List<StoredTransition> tips =
+        Stream.of(call.site(), tree.getWinningTip().getOriginSite())
+            .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
+            .toList();
     return start != null
         && tree.getTransitions().stream()
             .filter(transition -> transition.descendsFrom(start))
