@@ -100,6 +100,21 @@ public final class Coverage {
         "history.suspensions", winners, record -> record.getSuspensionChanged().getSuspended());
     countRecords("history.steps", winners, TransitionRecord::hasStep);
     countRecords("history.steps-salvaged", winners, record -> record.getStep().getSalvaged());
+    countRecords(
+        "history.failures-salvaged", winners, record -> record.getFailedStep().getSalvaged());
+    countRecords("history.messages-rolled-back", losers, TransitionRecord::hasMessageEnqueued);
+    countRecords(
+        "history.orphans-replaced",
+        winners,
+        record -> record.getMessageEnqueued().getChildModeCommand().getIsReplaced());
+    countRecords(
+        "history.signals-of-orphans",
+        winners,
+        record -> !record.getInput().getOrphanStartId().isEmpty());
+    countRecords(
+        "history.updates-reinjected",
+        winners,
+        record -> record.getUpdateAdmitted().hasReinjection());
     countRecords("history.inputs", winners, TransitionRecord::hasInput);
     countRecords("history.inputs-reinjected", winners, record -> record.getInput().hasOriginId());
     countRecords(

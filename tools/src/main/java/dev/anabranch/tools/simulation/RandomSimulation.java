@@ -112,6 +112,9 @@ public final class RandomSimulation {
     if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
       new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
     }
+    if (options.seed() % 4 >= 2) {
+      new RelatedWorkflowLoad(scenario, workloads.getFirst()).start();
+    }
     if (reclaimsTombstones) {
       faults.disableLargeClockShifts();
     }

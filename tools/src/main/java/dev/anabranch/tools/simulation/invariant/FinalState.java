@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import com.google.common.collect.SetMultimap;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
@@ -36,5 +37,6 @@ public record FinalState(List<WorkflowTree> trees, List<SiteState> sites) {
       long runCount,
       List<RollbackRecord> rollbacks,
       List<RepeatedStep> repeatedSteps,
+      SetMultimap<String, String> lateSignalIdsByWorkflowId,
       Map<NodeId, KeyValueReader> stores) {}
 }

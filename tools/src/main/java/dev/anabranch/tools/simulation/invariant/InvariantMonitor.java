@@ -64,6 +64,9 @@ public final class InvariantMonitor implements WorkerListener {
             new SingleActiveSiteInvariant(ledger, relays, new ActivationLog(scheduler), sites),
             new DefiniteRefusalInvariant(),
             new SingleEffectInvariant(),
+            new ConfirmedMessageInvariant(),
+            new UpdateOrderInvariant(),
+            new OrphanSignalInvariant(),
             new PinnedVersionInvariant(ledger),
             new OrphanDispatchInvariant(),
             new VisibilityInvariant(),
@@ -146,6 +149,12 @@ public final class InvariantMonitor implements WorkerListener {
   /** Stops checking R9, from which a declaration and a restore of all sites are exempt. */
   public void expectLossOfConfirmedHistory() {
     invariants.removeIf(ConfirmedHistoryInvariant.class::isInstance);
+    expectUnconfirmedMessages();
+  }
+
+  /** Stops checking that a losing branch affects no other workflow. */
+  public void expectUnconfirmedMessages() {
+    invariants.removeIf(ConfirmedMessageInvariant.class::isInstance);
   }
 
   /**

@@ -16,19 +16,26 @@ import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * An acknowledged step is committed, and a site never starts a step whose result it stores, on any
- * branch. Two steps are the same if their runs scheduled the same inputs up to them.
+ * branch. Nor does it make its first attempt at a step whose final failure it stores. Two steps are
+ * the same if their runs scheduled the same inputs up to them.
  */
 final class SavedStepInvariant implements Invariant {
   private final TransitionLedger ledger;
   private final Set<ByteString> committedResults = new HashSet<>();
   private final ListMultimap<Long, StoredTransition> completionsByStep =
       MultimapBuilder.hashKeys().arrayListValues().build();
+
+  private final ListMultimap<Long, StoredTransition> failuresByStep =
+      MultimapBuilder.hashKeys().arrayListValues().build();
+  private final Map<Long, Long> lastStartVersionsByStep = new HashMap<>();
 
   SavedStepInvariant(TransitionLedger ledger) {
     this.ledger = ledger;
@@ -62,9 +69,15 @@ final class SavedStepInvariant implements Invariant {
         checkResult(step, completion.getResult());
         committedResults.add(completion.getResult().toByteString());
         completionsByStep.put(step.getScheduledStepsHash(), transition);
+      } else if (record.hasFailedStep() && event.hasActivityTaskFailedEventAttributes()) {
+        long scheduledEventId = event.getActivityTaskFailedEventAttributes().getScheduledEventId();
+        failuresByStep.put(
+            getEvent(transition, index, scheduledEventId).getScheduledStepsHash(), transition);
       } else if (record.hasActivityAttemptStarted() && !isSalvage(transition, index)) {
         long scheduledEventId = record.getActivityAttemptStarted().getScheduledEventId();
-        checkNotSaved(transition, getEvent(transition, index, scheduledEventId));
+        RunEvent step = getEvent(transition, index, scheduledEventId);
+        checkNotSaved(transition, step);
+        checkNotFailed(transition, step);
       }
     }
   }
@@ -94,6 +107,22 @@ final class SavedStepInvariant implements Invariant {
     }
   }
 
+  /** A branch that has started an attempt since the failure continues with its own attempts. */
+  private void checkNotFailed(StoredTransition dispatch, RunEvent step) {
+    long stepHash = step.getScheduledStepsHash();
+    long lastStartVersion = lastStartVersionsByStep.getOrDefault(stepHash, 0L);
+    for (StoredTransition failure : failuresByStep.get(stepHash)) {
+      verify(
+          lastStartVersion > failure.getVersion() || !failure.wasKnownBefore(dispatch),
+          "%s starts %s, although %s stores its failure in %s",
+          dispatch,
+          step,
+          dispatch.getOriginSite(),
+          failure);
+    }
+    lastStartVersionsByStep.merge(stepHash, dispatch.getVersion(), Math::max);
+  }
+
   /** A simulated worker's result starts with its input and "@". */
   private static void checkResult(RunEvent step, Payloads result) {
     String text = TextPayloads.decodeText(result);
@@ -113,11 +142,13 @@ final class SavedStepInvariant implements Invariant {
     List<TransitionRecord> records = transition.getRecords();
     long eventId = records.get(startIndex).getActivityAttemptStarted().getScheduledEventId();
     return records.stream()
-        .filter(record -> record.getStep().getSalvaged())
+        .filter(record -> record.getStep().getSalvaged() || record.getFailedStep().getSalvaged())
         .map(record -> StoredTransition.getRecordedEvent(record))
         .anyMatch(
             event ->
-                event.getActivityTaskCompletedEventAttributes().getScheduledEventId() == eventId);
+                event.getActivityTaskCompletedEventAttributes().getScheduledEventId() == eventId
+                    || event.getActivityTaskFailedEventAttributes().getScheduledEventId()
+                        == eventId);
   }
 
   private static RunEvent getEvent(StoredTransition transition, int recordIndex, long eventId) {

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Every accepted signal reaches the winning branch exactly once, or is recorded there as late (R7).
@@ -75,7 +76,29 @@ final class SignalDeliveryInvariant implements Invariant {
           tree.getPendingInputIds());
       checkSignals(tree, winningRecords);
       checkReinjectionOrder(tree, winningRecords);
+      state.sites().forEach(site -> checkLateSignals(tree, winningRecords, site));
     }
+  }
+
+  /** A late signal is listed until it is delivered, whichever runs are deleted. */
+  private static void checkLateSignals(
+      WorkflowTree tree, List<TransitionRecord> winningRecords, FinalState.SiteState site) {
+    Set<String> lateIds = new TreeSet<>();
+    for (TransitionRecord record : winningRecords) {
+      if (record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
+        lateIds.add(record.getInput().getInputId());
+      } else {
+        lateIds.remove(record.getInput().getInputId());
+      }
+    }
+    Set<String> listedIds = site.lateSignalIdsByWorkflowId().get(tree.getWorkflowId());
+    verify(
+        listedIds.equals(lateIds),
+        "%s lists the late signals %s of %s, expected %s",
+        site.name(),
+        listedIds,
+        tree.getWorkflowId(),
+        lateIds);
   }
 
   /** A reset repeats signals of its base run, and a replacement those of a terminated orphan. */

@@ -1,10 +1,14 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.Scheduler;
@@ -74,7 +78,24 @@ final class FinalStateReader {
             .getCount(),
         client.listRollbacks(),
         client.listRepeatedSteps().getStepsList(),
+        listLateSignalIds(client, namespace),
         awaitSettledStores(scenario, site));
+  }
+
+  private static SetMultimap<String, String> listLateSignalIds(
+      ScenarioClient client, String namespace) {
+    SetMultimap<String, String> inputIds = TreeMultimap.create();
+    var request = ListLateSignalsRequest.newBuilder().setNamespace(namespace);
+    do {
+      var page = client.call(AdminServiceGrpc.getListLateSignalsMethod(), request.build());
+      page.getSignalsList()
+          .forEach(
+              signal ->
+                  inputIds.put(
+                      signal.getWorkflowId(), signal.getInput().getReceipt().getInputId()));
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    return inputIds;
   }
 
   /** After a timeout, the invariant of replica agreement names the replica that has not settled. */

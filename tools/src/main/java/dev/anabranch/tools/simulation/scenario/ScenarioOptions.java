@@ -47,6 +47,8 @@ public record ScenarioOptions(
           ImmutableSortedMap.of(),
           SettingsUpdate.newBuilder().setAutomaticFailover(false).build());
 
+  private static final String CONFIRM_MESSAGES_KEY = "reconciliation.confirm-messages";
+
   public ScenarioOptions withSeed(long seed) {
     return new ScenarioOptions(
         seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, settings);
@@ -93,7 +95,11 @@ public record ScenarioOptions(
 
   /** Lets a branch that can still lose start children and send signals, as release 0.2.0 does. */
   public ScenarioOptions withUnconfirmedMessages() {
-    return withConfigValue("reconciliation.confirm-messages", false);
+    return withConfigValue(CONFIRM_MESSAGES_KEY, false);
+  }
+
+  boolean confirmsMessages() {
+    return !Boolean.FALSE.equals(configValues.get(CONFIRM_MESSAGES_KEY));
   }
 
   public ScenarioOptions withAutomaticFailover(boolean isEnabled) {

@@ -20,6 +20,7 @@ final class ActivityExecutor {
   private final String identity;
   private final ApiChannel channel;
   private int executionCount;
+  private int compensableCount;
 
   ActivityExecutor(WorkerContext context, String identity, ApiChannel channel) {
     this.context = context;
@@ -39,7 +40,17 @@ final class ActivityExecutor {
 
   private Step.RunActivities getStep(PollActivityTaskQueueResponse task) {
     var position = ScriptRegistry.Position.decodeInput(task.getInput());
-    return (Step.RunActivities) requireNonNull(context.scripts().findStep(position));
+    Step step = requireNonNull(context.scripts().findStep(position));
+    return step instanceof Step.RunCompensatedActivity(Duration duration)
+        ? Step.runActivity(duration)
+        : (Step.RunActivities) step;
+  }
+
+  private boolean drawFinalFailure(PollActivityTaskQueueResponse task) {
+    var position = ScriptRegistry.Position.decodeInput(task.getInput());
+    return context.scripts().findStep(position) instanceof Step.RunCompensatedActivity
+        && !TextPayloads.decodeText(task.getInput()).endsWith(Commands.COMPENSATION_SUFFIX)
+        && ++compensableCount % 2 == 1;
   }
 
   private void continueTask(
@@ -71,13 +82,14 @@ final class ActivityExecutor {
   }
 
   private void reportOutcome(PollActivityTaskQueueResponse task, Step.RunActivities step) {
-    if (task.getAttempt() <= step.failureCount()) {
+    boolean failsForGood = drawFinalFailure(task);
+    if (failsForGood || task.getAttempt() <= step.failureCount()) {
       var request =
           RespondActivityTaskFailedRequest.newBuilder()
               .setNamespace(context.getNamespace())
               .setTaskToken(task.getTaskToken())
               .setIdentity(identity)
-              .setFailure(Commands.SCRIPTED_FAILURE)
+              .setFailure(failsForGood ? Commands.FINAL_FAILURE : Commands.SCRIPTED_FAILURE)
               .build();
       channel.sendCallWithRetries(
           WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(), request);

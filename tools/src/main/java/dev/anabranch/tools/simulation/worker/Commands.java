@@ -44,6 +44,13 @@ public final class Commands {
           .setApplicationFailureInfo(ApplicationFailureInfo.getDefaultInstance())
           .build();
 
+  static final Failure FINAL_FAILURE =
+      SCRIPTED_FAILURE.toBuilder()
+          .setApplicationFailureInfo(ApplicationFailureInfo.newBuilder().setNonRetryable(true))
+          .build();
+
+  static final String COMPENSATION_SUFFIX = ":compensation";
+
   private static final Duration TIMEOUT_MARGIN = Duration.ofSeconds(3);
   private static final RetryPolicy RETRY_POLICY =
       RetryPolicy.newBuilder()

@@ -31,6 +31,7 @@ final class ScriptedRun {
   private int outcomeCount;
   private int signalHash;
   private boolean isCancelRequested;
+  private boolean needsCompensation;
   private boolean needsTask = true;
 
   ScriptedRun(ScriptRegistry scripts, String workflowId) {
@@ -72,14 +73,18 @@ final class ScriptedRun {
       case EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED -> isCancelRequested = true;
       case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED -> {
         signalHash = computeSignalHash();
+        needsCompensation = false;
         issuedCommandCount++;
+      }
+      case EVENT_TYPE_ACTIVITY_TASK_FAILED -> {
+        needsCompensation = scripts.findStep(position) instanceof Step.RunCompensatedActivity;
+        outcomeCount++;
       }
       case EVENT_TYPE_TIMER_STARTED,
           EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED,
           EVENT_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION_INITIATED ->
           issuedCommandCount++;
       case EVENT_TYPE_ACTIVITY_TASK_COMPLETED,
-          EVENT_TYPE_ACTIVITY_TASK_FAILED,
           EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT,
           EVENT_TYPE_TIMER_FIRED,
           EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED,
@@ -104,7 +109,7 @@ final class ScriptedRun {
     if (step == null) {
       return List.of(Commands.createCompleteWorkflow(getResult()));
     }
-    if (issuedCommandCount > 0) {
+    if (issuedCommandCount > 0 && !needsCompensation) {
       return List.of();
     }
     String stepId = "step-" + position.stepIndex();
@@ -119,6 +124,16 @@ final class ScriptedRun {
                           activities.duration(),
                           requestsEagerActivities))
               .toList();
+      case Step.RunCompensatedActivity activity -> {
+        String suffix = needsCompensation ? Commands.COMPENSATION_SUFFIX : "";
+        yield List.of(
+            Commands.createScheduleActivity(
+                stepId + suffix,
+                position.formatPosition() + ":0:" + signalHash + suffix,
+                activity.duration(),
+                requestsEagerActivities));
+      }
+      case Step.RunSignaledChild child -> createSignaledChild(child);
       case Step.Sleep sleep -> List.of(Commands.createStartTimer(stepId, sleep.duration()));
       case Step.AwaitSignal _ -> List.of();
       case Step.Fail _ -> List.of(Commands.createFailWorkflow());
@@ -131,6 +146,15 @@ final class ScriptedRun {
       case Step.SendSignal signal ->
           List.of(Commands.createSendSignal(signal, workflowId + "/" + stepId));
     };
+  }
+
+  private List<Command> createSignaledChild(Step.RunSignaledChild child) {
+    String childId = workflowId + "/" + position.stepIndex();
+    String script = TextPayloads.decodeText(scripts.registerScript(child.steps()));
+    return List.of(
+        Commands.createStartChild(
+            childId, TextPayloads.encodeText(script + ":" + signalPayloads.hashCode())),
+        Commands.createSendSignal(new Step.SendSignal(childId, "message"), workflowId));
   }
 
   /** Once a step has depended on the signals, every later activity input reflects that. */
@@ -160,6 +184,6 @@ final class ScriptedRun {
         events.size());
     return scripts.findStep(position) instanceof Step.AwaitSignal wait
         ? signalNames.contains(wait.signalName())
-        : issuedCommandCount > 0 && outcomeCount == issuedCommandCount;
+        : issuedCommandCount > 0 && outcomeCount == issuedCommandCount && !needsCompensation;
   }
 }

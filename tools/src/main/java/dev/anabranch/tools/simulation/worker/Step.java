@@ -42,6 +42,18 @@ public sealed interface Step {
   /** Starts a child with the ID {@code <workflow ID>/<step index>} and waits until it closes. */
   record RunChild(List<Step> steps) implements Step {}
 
+  /**
+   * Like {@link RunChild}, and also signals the child. Its input contains the signals received so
+   * far, so a branch with other signals replaces the child.
+   */
+  record RunSignaledChild(List<Step> steps) implements Step {}
+
+  /**
+   * Runs one activity, of which every second execution fails for good, and then a compensating
+   * activity if it did.
+   */
+  record RunCompensatedActivity(Duration duration) implements Step {}
+
   /** Signals another workflow and waits for the outcome. */
   record SendSignal(String workflowId, String signalName) implements Step {}
 }

@@ -1,0 +1,91 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.engine.state.RollbackTermination;
+import dev.anabranch.protocol.transition.ChildMode;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.tools.simulation.ledger.RunEvent;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A signal is taken back only from its last recipient, and only if that is a closed chain whose
+ * termination as an orphan was commanded. {@link SignalDeliveryInvariant} and {@link
+ * SingleEffectInvariant} allow one more delivery after such a record. A terminated orphan keeps no
+ * signal of a client.
+ */
+final class OrphanSignalInvariant implements Invariant {
+  private final Set<String> terminatedStartIds = new HashSet<>();
+
+  @Override
+  public void observeTransition(StoredTransition transition) {
+    for (TransitionRecord record : transition.getRecords()) {
+      WorkflowMessage message = record.getMessageEnqueued();
+      if (message.getChildModeCommand().getMode() == ChildMode.CHILD_MODE_TERMINATED) {
+        terminatedStartIds.add(message.getChildMessageId());
+      }
+    }
+  }
+
+  @Override
+  public void checkFinalState(FinalState state) {
+    state.trees().forEach(this::checkTree);
+  }
+
+  private void checkTree(WorkflowTree tree) {
+    Map<String, String> recipientsByInputId = new HashMap<>();
+    Set<String> orphanIds = new HashSet<>();
+    String currentStartId = "";
+    for (StoredTransition transition : tree.getWinningTip().getBranch()) {
+      List<TransitionRecord> records = transition.getRecords();
+      for (int index = 0; index < records.size(); index++) {
+        if (records.get(index).hasRunStarted()) {
+          currentStartId = getStartId(records.get(index).getRunStarted());
+        }
+        if (RollbackTermination.ORPHAN.matchesEvent(records.get(index).getEvent())) {
+          orphanIds.add(currentStartId);
+        }
+        InputReceipt receipt = records.get(index).getInput();
+        String orphanId = receipt.getOrphanStartId();
+        if (!orphanId.isEmpty()) {
+          RunEvent previous = transition.findEventBefore(index);
+          verify(
+              receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE
+                  && orphanId.equals(recipientsByInputId.remove(receipt.getInputId()))
+                  && terminatedStartIds.contains(orphanId)
+                  && (previous == null || previous.closesRun()),
+              "%s takes %s back from %s, which is no terminated orphan that has received it",
+              transition,
+              receipt.getInputId(),
+              orphanId);
+        } else if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED) {
+          recipientsByInputId.put(receipt.getInputId(), currentStartId);
+        }
+      }
+    }
+    // The signals of a purged run are gone before the termination can take them back.
+    if (tree.getWinningTip().getDeletedRunIds().isEmpty()) {
+      recipientsByInputId.forEach(
+          (inputId, startId) ->
+              verify(
+                  !inputId.startsWith("signal/") || !orphanIds.contains(startId),
+                  "a terminated orphan of %s keeps %s",
+                  tree.getWorkflowId(),
+                  inputId));
+    }
+  }
+
+  private static String getStartId(RunStarted run) {
+    return run.getParentMessageId().isEmpty() ? run.getRequestId() : run.getParentMessageId();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A run gets a re-injected signal only after it has accepted or rejected the updates that were
+ * re-injected before it. The signal that reopens a run arrives together with them.
+ */
+final class UpdateOrderInvariant implements Invariant {
+  @Override
+  public void checkFinalState(FinalState state) {
+    state.trees().forEach(UpdateOrderInvariant::checkTree);
+  }
+
+  private static void checkTree(WorkflowTree tree) {
+    Set<String> undecidedIds = new TreeSet<>();
+    for (StoredTransition transition : tree.getWinningTip().getBranch()) {
+      for (TransitionRecord record : transition.getRecords()) {
+        HistoryEvent event = StoredTransition.getRecordedEvent(record);
+        if (record.hasRunStarted()) {
+          undecidedIds.clear();
+        } else if (record.getUpdateAdmitted().hasReinjection()) {
+          undecidedIds.add(record.getUpdateAdmitted().getRequest().getMeta().getUpdateId());
+        }
+        undecidedIds.remove(record.getUpdateRejected().getUpdateId());
+        undecidedIds.remove(
+            event.getWorkflowExecutionUpdateAcceptedEventAttributes().getProtocolInstanceId());
+        verify(
+            undecidedIds.isEmpty() || transition.isReset() || !isReinjectedSignal(tree, record),
+            "%s re-injects %s before the workflow has got the updates %s",
+            transition,
+            record.getInput().getInputId(),
+            undecidedIds);
+      }
+    }
+  }
+
+  /** The retry of a late signal has an origin too, but on the winning branch. */
+  private static boolean isReinjectedSignal(WorkflowTree tree, TransitionRecord record) {
+    StoredTransition origin = tree.findTransition(record.getInput().getOriginId());
+    return origin != null
+        && !record.hasUndeliveredEvent()
+        && StoredTransition.getRecordedEvent(record).hasWorkflowExecutionSignaledEventAttributes()
+        && !tree.getWinningTip().descendsFrom(origin);
+  }
+}
