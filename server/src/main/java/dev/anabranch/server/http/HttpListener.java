@@ -11,7 +11,6 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.config.Address;
-import dev.anabranch.server.security.Authenticator;
 import dev.anabranch.server.security.NodeSecurity;
 import dev.anabranch.server.security.Principal;
 import java.io.Closeable;
@@ -49,15 +48,15 @@ public final class HttpListener implements Closeable {
           "300");
 
   private final HttpServer server;
-  private final Authenticator authenticator;
+  private final NodeSecurity security;
   private final boolean loopbackOnly;
   private final Map<String, Function<String, HttpReply>> publicRoutes = new ConcurrentHashMap<>();
   private final NavigableMap<String, Function<HttpCall, HttpReply>> routes =
       new ConcurrentSkipListMap<>();
 
-  private HttpListener(HttpServer server, Authenticator authenticator) {
+  private HttpListener(HttpServer server, NodeSecurity security) {
     this.server = server;
-    this.authenticator = authenticator;
+    this.security = security;
     this.loopbackOnly = server.getAddress().getAddress().isLoopbackAddress();
   }
 
@@ -70,7 +69,7 @@ public final class HttpListener implements Closeable {
       server.stop(0);
       throw new IOException("cannot listen for HTTP on " + address + ": " + e.getMessage(), e);
     }
-    HttpListener listener = new HttpListener(server, security.getAuthenticator());
+    HttpListener listener = new HttpListener(server, security);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext("/", listener::handleExchange);
     server.start();
@@ -152,11 +151,12 @@ public final class HttpListener implements Closeable {
     }
     Headers headers = exchange.getRequestHeaders();
     OriginPolicy.checkOrigin(exchange.getRequestMethod(), headers);
-    if (loopbackOnly && !authenticator.isEnabled()) {
+    if (loopbackOnly && !security.isAuthenticationEnabled()) {
       OriginPolicy.checkLoopbackHost(headers);
     }
     String authorization = Objects.requireNonNullElse(headers.getFirst("Authorization"), "");
-    Principal principal = authenticator.authenticateCaller(authorization);
+    Principal principal =
+        security.authenticateHttpCaller(exchange.getRequestMethod() + " " + path, authorization);
     byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
     if (body.length > MAX_BODY_BYTES) {
       return HttpReply.createText(413, "the body exceeds " + MAX_BODY_BYTES + " bytes");

@@ -41,7 +41,7 @@ public final class AuditLog {
   void recordRefusal(String method, ApiException refusal) {
     if (refusalLimiter.tryAcquire()) {
       LOG.atWarn()
-          .addKeyValue("method", method)
+          .addKeyValue("method", sanitizeValue(method))
           .addKeyValue("reason", sanitizeValue(refusal.getStatus().getMessage()))
           .log("Call refused");
     }

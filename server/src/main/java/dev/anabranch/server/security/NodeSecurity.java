@@ -1,6 +1,7 @@
 package dev.anabranch.server.security;
 
 import dev.anabranch.cluster.transport.tcp.TcpOptions;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.config.Address;
 import dev.anabranch.server.config.ConfigException;
 import dev.anabranch.server.config.NodeConfig;
@@ -36,6 +37,7 @@ public final class NodeSecurity implements Closeable {
   private final @Nullable TlsMaterial clientTls;
   private final @Nullable TlsMaterial peerTls;
   private final Authenticator authenticator;
+  private final AuditLog auditLog = new AuditLog();
 
   private NodeSecurity(SecurityConfig config, FileReloader reloader) throws IOException {
     this.reloader = reloader;
@@ -83,12 +85,22 @@ public final class NodeSecurity implements Closeable {
     }
   }
 
-  public Authenticator getAuthenticator() {
-    return authenticator;
+  public boolean isAuthenticationEnabled() {
+    return authenticator.isEnabled();
+  }
+
+  /** Authenticates the caller of the HTTP route {@code target}, and audits a refusal. */
+  public Principal authenticateHttpCaller(String target, String authorization) {
+    try {
+      return authenticator.authenticateCaller(authorization);
+    } catch (ApiException refusal) {
+      auditLog.recordRefusal(target, refusal);
+      throw refusal;
+    }
   }
 
   public CallFilter getCallFilter() {
-    return new AccessFilter(authenticator, new AuditLog());
+    return new AccessFilter(authenticator, auditLog);
   }
 
   /** Returns null for plaintext, as do the other two factories. */

@@ -1,6 +1,7 @@
 package dev.anabranch.tools.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -16,6 +17,7 @@ import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.server.security.AuditLog;
+import dev.anabranch.tools.cluster.Polling;
 import io.grpc.CallOptions;
 import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
@@ -56,6 +58,7 @@ import org.slf4j.LoggerFactory;
 
 /** Presents good and bad credentials to every gRPC method and HTTP route of a real listener. */
 final class ClientAccessIT {
+  private static final Logger AUDIT_LOGGER = (Logger) LoggerFactory.getLogger(AuditLog.LOGGER_NAME);
   private static final List<MethodDescriptor<?, ?>> ALL_METHODS =
       Stream.of(
               WorkflowServiceGrpc.getServiceDescriptor(),
@@ -211,11 +214,7 @@ final class ClientAccessIT {
 
   @Test
   void auditsAnAdministrativeCallOnOneLine() {
-    ListAppender<ILoggingEvent> records = new ListAppender<>();
-    records.start();
-    Logger logger = (Logger) LoggerFactory.getLogger(AuditLog.LOGGER_NAME);
-    logger.setLevel(Level.INFO);
-    logger.addAppender(records);
+    ListAppender<ILoggingEvent> records = captureAuditRecords();
 
     callMethod(
         channel,
@@ -223,10 +222,35 @@ final class ClientAccessIT {
         NodeRequest.newBuilder().setName("a\nb").build(),
         "root");
 
-    logger.detachAppender(records);
+    AUDIT_LOGGER.detachAppender(records);
     assertThat(records.list.getLast().getKeyValuePairs())
         .hasToString(
             "[principal=\"root\", method=\"anabranch.node.NodeService/DrainNode\", arguments=\"name=a?b\"]");
+  }
+
+  @Test
+  void auditsARefusedHttpCallOnOneLine() throws Exception {
+    ListAppender<ILoggingEvent> records = captureAuditRecords();
+
+    // Other tests can have used up this second's records.
+    Polling.waitUntil(
+        "an audit record",
+        Duration.ofMinutes(1),
+        () ->
+            assertDoesNotThrow(() -> getHttpStatus("/a%0Ab", "wrong")) == 401
+                && !records.list.isEmpty());
+
+    AUDIT_LOGGER.detachAppender(records);
+    assertThat(records.list.getLast().getKeyValuePairs().getFirst())
+        .hasToString("method=\"GET /a?b\"");
+  }
+
+  private static ListAppender<ILoggingEvent> captureAuditRecords() {
+    ListAppender<ILoggingEvent> records = new ListAppender<>();
+    records.start();
+    AUDIT_LOGGER.setLevel(Level.INFO);
+    AUDIT_LOGGER.addAppender(records);
+    return records;
   }
 
   private static List<String> listAdmittedMethods(String credential) {
