@@ -36,6 +36,7 @@ final class FilterTranslator {
   private final NamespaceRecord namespace;
   private final List<String> strings;
   private String division = "";
+  private int divisionConditionCount;
 
   /** {@code strings} holds the value of each numbered parameter. */
   FilterTranslator(NamespaceRecord namespace, List<String> strings) {
@@ -59,8 +60,9 @@ final class FilterTranslator {
   private Filter translateCondition(Expression expression, boolean isNegated) {
     return switch (expression) {
       case AndExpression _, OrExpression _ -> {
-        List<Filter> operands = translateOperands((BinaryExpression) expression, isNegated);
         boolean isConjunction = (expression instanceof AndExpression) != isNegated;
+        List<Filter> operands =
+            translateOperands((BinaryExpression) expression, isNegated, isConjunction);
         yield isConjunction
             ? Filters.matchAllOf(Filters.intersectRanges(operands))
             : Filters.matchAnyOf(operands);
@@ -75,9 +77,11 @@ final class FilterTranslator {
       case IsNullExpression isNull -> {
         boolean requiresValue = isNull.isNot() != isNegated;
         Expression column = isNull.getLeftExpression();
-        Filter presence =
-            Filters.matchPresence(
-                (requiresValue ? getAttribute(column) : resolveAttribute(column)).name());
+        String name = (requiresValue ? getAttribute(column) : resolveAttribute(column)).name();
+        if (name.equals(SearchAttributeTypes.DIVISION)) {
+          selectDivision("");
+        }
+        Filter presence = Filters.matchPresence(name);
         yield requiresValue ? presence : Filters.negateFilter(presence);
       }
       default -> throw createQueryError(expression + " is not a supported condition");
@@ -85,14 +89,25 @@ final class FilterTranslator {
   }
 
   /** Flattens a chain of one operator, whose depth would exceed protobuf's recursion limit. */
-  private List<Filter> translateOperands(BinaryExpression chain, boolean isNegated) {
+  private List<Filter> translateOperands(
+      BinaryExpression chain, boolean isNegated, boolean isConjunction) {
     List<Filter> operands = new ArrayList<>();
+    int divisionOperandCount = 0;
     for (Expression operand : List.of(chain.getLeftExpression(), chain.getRightExpression())) {
+      int earlierConditionCount = divisionConditionCount;
       if (chain.getClass().isInstance(operand)) {
-        operands.addAll(translateOperands((BinaryExpression) operand, isNegated));
+        operands.addAll(translateOperands((BinaryExpression) operand, isNegated, isConjunction));
       } else {
         operands.add(translateCondition(operand, isNegated));
       }
+      divisionOperandCount += divisionConditionCount > earlierConditionCount ? 1 : 0;
+    }
+    // The other side of such an OR would match runs of every division. The server puts its own
+    // division before a user's condition, and means it for all of that.
+    if (!isConjunction
+        && divisionOperandCount == 1
+        && !SearchAttributeTypes.isServerDivision(division)) {
+      throw createDivisionError();
     }
     return operands;
   }
@@ -102,10 +117,10 @@ final class FilterTranslator {
     String literal = getLiteral(comparison.getRightExpression());
     String operator = comparison.getStringExpression();
     if (attribute.name().equals(SearchAttributeTypes.DIVISION)) {
-      if (!operator.equals("=") || isNegated || !(division.isEmpty() || division.equals(literal))) {
+      if (!operator.equals("=") || isNegated) {
         throw createDivisionError();
       }
-      division = literal;
+      selectDivision(literal);
     }
     if (operator.equals("=") || operator.equals("!=") || operator.equals("<>")) {
       return applyNegation(
@@ -173,6 +188,13 @@ final class FilterTranslator {
         : filter;
   }
 
+  private void selectDivision(String newDivision) {
+    if (divisionConditionCount++ > 0 && !division.equals(newDivision)) {
+      throw createDivisionError();
+    }
+    division = newDivision;
+  }
+
   /** Refuses the division, because a query reads the index of only one. */
   private QueryAttribute getAttribute(Expression expression) {
     QueryAttribute attribute = resolveAttribute(expression);
@@ -184,7 +206,8 @@ final class FilterTranslator {
 
   private static ApiException createDivisionError() {
     return createQueryError(
-        SearchAttributeTypes.DIVISION + " supports only IS NULL, and = with one value");
+        SearchAttributeTypes.DIVISION
+            + " supports only IS NULL, and = with one value, for the whole query");
   }
 
   private QueryAttribute resolveAttribute(Expression expression) {

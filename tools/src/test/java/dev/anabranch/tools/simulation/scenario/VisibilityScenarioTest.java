@@ -57,7 +57,19 @@ final class VisibilityScenarioTest {
     client.startWorkflow("shipment", AWAIT_ARRIVAL);
 
     assertThat(countRuns(client, "TemporalNamespaceDivision IS NULL")).isOne();
-    for (String condition : List.of("IS NOT NULL", "!= 'billing'", "IN ('billing', 'customs')")) {
+    assertThat(
+            countRuns(
+                client,
+                "TemporalNamespaceDivision IS NULL AND (WorkflowId = 'shipment' OR WorkflowId = 'other')"))
+        .isOne();
+    for (String condition :
+        List.of(
+            "IS NOT NULL",
+            "!= 'billing'",
+            "IN ('billing', 'customs')",
+            "= 'billing' OR TemporalNamespaceDivision IS NULL",
+            "= 'billing' OR WorkflowId = 'shipment'",
+            "IS NULL OR WorkflowId = 'other'")) {
       assertThatThrownBy(() -> countRuns(client, "TemporalNamespaceDivision " + condition))
           .hasMessageContaining("supports only IS NULL");
     }
