@@ -102,7 +102,8 @@ public final class WorkflowTaskCompletionHandler {
     long commandEventCount = run.getNextEventId() - run.getPreviousStartedEventId() - 2;
     return commandEventCount == 0
         || (request.getCapabilities().getDiscardSpeculativeWorkflowTaskWithEvents()
-            && commandEventCount <= MAX_EVENT_COUNT_IN_DISCARDED_TASK);
+            && (commandEventCount <= MAX_EVENT_COUNT_IN_DISCARDED_TASK
+                || WorkflowTaskScheduler.isQueryTask(run)));
   }
 
   private static WorkflowTaskCompletion discardTask(

@@ -2,7 +2,10 @@ package dev.anabranch.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.engine.testing.Commands;
 import dev.anabranch.engine.testing.TestBranch;
+import io.temporal.api.command.v1.Command;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +27,24 @@ class QueryOnlyTaskTest {
     assertThat(branch.completeTask().resetHistoryEventId()).isEqualTo(3);
     assertThat(branch.getEventTypes(5))
         .containsExactly("WorkflowExecutionSignaled", "WorkflowTaskScheduled");
+  }
+
+  @Test
+  void isDiscardedAfterATaskWithManyCommands() {
+    branch.signal("scan");
+    branch.completeTask();
+    branch.completeTask(
+        IntStream.range(0, 11)
+            .mapToObj(index -> Commands.startTimer("timer-" + index, 60_000))
+            .toArray(Command[]::new));
+    var eventTypes = branch.getEventTypes(5);
+    branch.execute(WorkflowTaskScheduler::scheduleSpeculativeTask);
+
+    branch.completeTask(
+        request ->
+            request.getCapabilitiesBuilder().setDiscardSpeculativeWorkflowTaskWithEvents(true));
+
+    assertThat(branch.getEventTypes(5)).isEqualTo(eventTypes);
   }
 
   @Test
