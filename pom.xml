@@ -33,6 +33,7 @@
     <temporal.version>1.42.0</temporal.version>
     <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.* -Xep:FutureReturnValueIgnored:ERROR -Xep:ArrayRecordComponent:OFF</errorprone.arguments>
     <excludedGroups>external</excludedGroups>
+    <unit.forkCount>1</unit.forkCount>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
 
@@ -246,6 +247,7 @@
         <version>3.5.6</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${unit.forkCount}</forkCount>
         </configuration>
       </plugin>
       <plugin>
