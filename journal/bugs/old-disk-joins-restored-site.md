@@ -12,5 +12,9 @@ halts it with the reason. Until its site has confirmed its ID, a restarted node 
 
 **Cost:** A restarted node that reaches no node of its own site takes part in the global group 3 s later.
 
-**Not covered:** A copy from before the upgrade to 0.3.0 has no founding ID. The global group has none of its own, so a whole site that
-returns on old disks after a restore of all sites is not kept out of it.
+**Second fix:** A disk of an earlier release had no founding ID, and now counts as having the fixed ID of an upgraded site. A whole site that returned on old
+disks still halted the restored global voters (`siteWithDisksFromBeforeTheRestoreHaltsAlone`). The importer of a backup now stores the time of the restore in its hard
+state, and empty replicas adopt it. `GlobalLineage` drops the messages of another lineage, and halts the node of the earlier one. Starting the terms at
+the time was rejected: an old replica takes the entries before its base for its own, and two old sites overtake any term.
+
+**Cost:** All sites of a restore must run one release. A replica of 0.2.0 stores no lineage, and would halt after its upgrade.

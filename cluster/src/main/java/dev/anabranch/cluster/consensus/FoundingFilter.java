@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import dev.anabranch.cluster.consensus.raft.ElectionScope;
 import dev.anabranch.cluster.transport.NodeId;
 
 /**
@@ -13,6 +14,7 @@ public final class FoundingFilter {
   private final String localSite;
   private volatile long foundingId;
   private volatile boolean isConfirmed = true;
+  private volatile ElectionScope globalScope = ElectionScope.DEFAULT;
 
   FoundingFilter(String localSite) {
     this.localSite = localSite;
@@ -25,6 +27,15 @@ public final class FoundingFilter {
 
   public void setConfirmed(boolean confirmed) {
     isConfirmed = confirmed;
+  }
+
+  /** Says which voters of the global group belong to an earlier founding of their site. */
+  public void setGlobalScope(ElectionScope scope) {
+    globalScope = scope;
+  }
+
+  ElectionScope getGlobalScope() {
+    return globalScope;
   }
 
   long getFoundingId() {

@@ -39,6 +39,7 @@ final class Replica {
   private final ReplicaLoop replicaLoop;
   private final ReplicaLog log;
   private final ReplicaRows rows;
+  private final @Nullable GlobalLineage lineage;
   private final LogTruncator truncator;
   private final EntryApplier applier;
   private final StateTransfer transfer;
@@ -64,6 +65,7 @@ final class Replica {
     if (host.options().acceptsDataLoss()) {
       log.clearCreatedEmpty();
     }
+    lineage = group.equals(GroupId.GLOBAL_METADATA) ? new GlobalLineage(host, log) : null;
     truncator = new LogTruncator(log);
     applier = new EntryApplier(group, log, rows, this::requestCycle);
     transfer = new StateTransfer(host, this, log, rows);
@@ -122,6 +124,9 @@ final class Replica {
   }
 
   void handleMessage(NodeId source, RaftMessage message) {
+    if (lineage != null && !lineage.admitMessage(message)) {
+      return;
+    }
     // A dropped replica votes as an empty one, because its disk can be a copy from before it joined
     // again.
     if (isDropped() && message.hasAppendRequest() && message.getTerm() >= log.getCurrentTerm()) {
@@ -140,6 +145,9 @@ final class Replica {
   boolean collectCommittedEntries() {
     isQueued = false;
     isBeforeProposal = true;
+    if (lineage != null) {
+      replicatedLog.setElectionScope(host.foundingFilter().getGlobalScope());
+    }
     replicatedLog.advanceCommit();
     boolean isFollowing = replicatedLog.isFollowing() && transfer.isComplete();
     return !transfer.isApplyPaused()
@@ -196,6 +204,9 @@ final class Replica {
         && log.getCurrentTerm() == 0
         && source.findAppliedIndex(group).isPresent()) {
       log.clearCreatedEmpty();
+      if (lineage != null) {
+        lineage.startLineage();
+      }
       transfer.startImport(source, source.findAppliedIndex(group).getAsLong(), members);
     } else if (log.getLastIndex() == 0) {
       checkState(
@@ -319,6 +330,9 @@ final class Replica {
   }
 
   private void sendMessage(NodeId target, RaftMessage.Builder message) {
+    if (lineage != null) {
+      message.setLineageId(lineage.getLineageId());
+    }
     if (!message.hasRemovalNotice() || supportsVersion3()) {
       replicaLoop.queueMessage(target, message.setGroup(group.getNumber()).build());
     }

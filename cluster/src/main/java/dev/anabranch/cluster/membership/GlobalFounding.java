@@ -143,6 +143,12 @@ record GlobalFounding(
         newest = restore.getDirectory();
       }
     }
+    if (newest == null && hasRestoredSite(answers)) {
+      String reason =
+          "a site is being restored, but no site has the namespaces; stop all sites, empty their data directories, and restore them with --all-sites-lost";
+      runtime.halt(reason, new IllegalStateException(reason));
+      return;
+    }
     if (newest != null) {
       LOG.info("The namespaces are restored from the backup at site {}", first.site());
       if (first.equals(view.getLocalNode()) && !localRestore.equals(view.getState().getRestore())) {
@@ -154,6 +160,11 @@ record GlobalFounding(
     }
     founderConsumer.accept(
         Stream.concat(Stream.of(first), listFounders().stream()).distinct().toList());
+  }
+
+  private boolean hasRestoredSite(Map<NodeId, DescribeSiteResponse> answers) {
+    return view.getState().hasRestore()
+        || answers.values().stream().anyMatch(answer -> answer.getState().hasRestore());
   }
 
   private void refuseRestore(NodeId survivor) {

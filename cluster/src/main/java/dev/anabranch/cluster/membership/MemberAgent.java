@@ -90,6 +90,10 @@ final class MemberAgent {
     this.globalFounding = new GlobalFounding(runtime, transport, view, options.restore());
     SiteState storedState = stateFile.readState();
     if (storedState != null) {
+      if (!storedState.getFounding() && storedState.getFoundingId() == 0) {
+        storedState =
+            storedState.toBuilder().setFoundingId(SiteController.UPGRADED_FOUNDING_ID).build();
+      }
       view.updateState(storedState);
       replicaHost.getFoundingFilter().setFoundingId(storedState.getFoundingId());
       replicaHost

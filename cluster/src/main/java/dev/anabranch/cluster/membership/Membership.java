@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Assembles membership, placement and routing on one node. Create it, let the other services use
@@ -32,6 +33,8 @@ public final class Membership {
   private final LeaderRouter router;
   private final MemberAgent agent;
   private final ElectionWaits electionWaits;
+  private final GlobalScopeSurvey scopeSurvey;
+  private Predicate<String> isRetiredSite = _ -> false;
 
   /** Blocks while it reads the stored site state from {@code disk}. */
   public Membership(
@@ -55,6 +58,8 @@ public final class Membership {
             view,
             new SiteStateFile(runtime, disk));
     electionWaits = new ElectionWaits(loop, transport, replicaHost, view);
+    scopeSurvey =
+        new GlobalScopeSurvey(loop, transport, router, view, replicaHost.getFoundingFilter());
     hostController(
         new SiteController.Context(
             options, runtime.getClock(), runtime.getRandom(), transport, router, view));
@@ -73,10 +78,18 @@ public final class Membership {
     return view;
   }
 
+  /**
+   * Call it before {@link #start}. The global group does not wait for the voters of a retired site.
+   */
+  public void setRetirementCheck(Predicate<String> isRetired) {
+    isRetiredSite = isRetired;
+  }
+
   /** Starts the local replicas, and founds or joins the site in the background. */
   public void start() {
     replicaHost.start(router);
     loop.execute(agent::start);
+    loop.execute(() -> scopeSurvey.start(isRetiredSite));
     loop.execute(electionWaits::logWaits);
   }
 

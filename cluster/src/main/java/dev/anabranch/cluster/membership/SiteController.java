@@ -48,7 +48,7 @@ final class SiteController implements GroupLeader {
   /**
    * For a site of an earlier release. It is fixed, so that copies of its old disks get the same.
    */
-  private static final long UPGRADED_FOUNDING_ID = 2;
+  static final long UPGRADED_FOUNDING_ID = 2;
 
   private final LeaderSession session;
   private final MembershipOptions options;

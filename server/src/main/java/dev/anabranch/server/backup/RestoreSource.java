@@ -16,6 +16,7 @@ import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.namespace.MetadataTable;
 import dev.anabranch.server.store.PartitionTable;
@@ -70,8 +71,17 @@ public final class RestoreSource implements InitialState {
     }
     RestoreInfo.Builder info = RestoreInfo.newBuilder().setBackupId(manifest.getBackupId());
     if (areAllSitesLost || config.sites().size() == 1) {
+      DirectoryDelta header =
+          readDirectoryHeader(files, manifest.getSnapshotsList().getLast().getId());
+      for (SiteRecord site : header.getSitesList()) {
+        if (!config.getSiteNames().contains(site.getName())) {
+          throw new IOException(
+              "the backup's deployment has the site %s, but the configuration has only %s"
+                  .formatted(site.getName(), config.getSiteNames()));
+        }
+      }
       info.getDirectoryBuilder()
-          .setRevision(readDirectoryRevision(files, manifest.getSnapshotsList().getLast().getId()))
+          .setRevision(header.getRevision())
           .setCreateMillis(Timestamps.toMillis(manifest.getCreateTime()));
     }
     var source = new RestoreSource(files, info.build());
@@ -106,16 +116,17 @@ public final class RestoreSource implements InitialState {
     return stored.chunk().getLast() ? markRestored(group, stored.chunk()) : stored.chunk();
   }
 
-  private static long readDirectoryRevision(BackupFiles files, SnapshotId id) throws IOException {
-    var header = new HeaderCollector();
+  private static DirectoryDelta readDirectoryHeader(BackupFiles files, SnapshotId id)
+      throws IOException {
+    var collector = new HeaderCollector();
     long position = 0;
     BackupFiles.StoredChunk stored;
     do {
       stored = files.readChunk(id, position);
-      WriteBatch.replayWrites(stored.chunk().getWrites(), header);
+      WriteBatch.replayWrites(stored.chunk().getWrites(), collector);
       position = stored.endPosition();
     } while (!stored.chunk().getLast());
-    return header.revision;
+    return collector.header;
   }
 
   private StateChunk markRestored(GroupId group, StateChunk lastChunk) {
@@ -141,14 +152,14 @@ public final class RestoreSource implements InitialState {
     }
   }
 
-  /** Finds the directory's revision among the rows of the global group. A chunk has only puts. */
+  /** Finds the directory's header among the rows of the global group. A chunk has only puts. */
   private static final class HeaderCollector implements KeyValueWriter {
-    private long revision;
+    private DirectoryDelta header = DirectoryDelta.getDefaultInstance();
 
     @Override
     public void put(byte[] key, byte[] value) {
       if (Arrays.equals(key, MetadataTable.DIRECTORY_HEADER.startKey().build())) {
-        revision = StoredRows.parseRow(DirectoryDelta.parser(), value).getRevision();
+        header = StoredRows.parseRow(DirectoryDelta.parser(), value);
       }
     }
 

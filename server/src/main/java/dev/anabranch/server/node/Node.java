@@ -163,6 +163,8 @@ public final class Node implements AutoCloseable {
   }
 
   private void wireAdmin(NodeRuntime runtime, NodeConfig config) {
+    membership.setRetirementCheck(
+        site -> failover.getDirectory().getSnapshot().getSite(site).getRetired());
     new AdminModule(runtime, membership, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The votes of one election or pre-election. A recovering voter may have forgotten entries and
@@ -31,6 +32,10 @@ import java.util.function.Predicate;
  * stored that change. A replica on an old copy does not know either, so it first waits for {@link
  * RemovalNotices}.
  *
+ * <p>In the global group, {@link ElectionScope} adds a way: all voters grant it except those of
+ * retired or rebuilt sites, whose disks no longer count. It also stops a group of one site whose
+ * disks can be copies from before other sites joined.
+ *
  * <p>A voter whose disk hangs compares its log without storing its vote. A majority must still
  * store theirs.
  */
@@ -41,6 +46,7 @@ final class Ballot {
   private final long startNanos;
   private final boolean isFounding;
   private final GroupMembers members;
+  private final ElectionScope scope;
   private final List<NodeId> includedVoters;
   private final Map<NodeId, VoteResponse> votes = new TreeMap<>();
 
@@ -53,6 +59,7 @@ final class Ballot {
     startNanos = context.clock().getMonotonicNanos();
     isFounding = state.getLastEntry().getTerm() == 0;
     members = context.storage().getMembers();
+    scope = isFounding ? ElectionScope.DEFAULT : state.getElectionScope();
     includedVoters = members.getIncludedVoters();
     addVote(candidate, state.createVote().build());
   }
@@ -78,6 +85,7 @@ final class Ballot {
         vote != null
             && (isCounted(vote)
                 || isGrantedBy(members.voters())
+                || isGrantedByRemainingVoters()
                 || (includedVoters.contains(voter) && isGrantedBy(includedVoters))
                 || (isEstablished(vote) && coversEverySite()));
     return vote != null && isAdmitted ? vote.getRecoveryNonce() : 0;
@@ -90,6 +98,30 @@ final class Ballot {
   }
 
   boolean isWon() {
+    boolean mayHaveGrown =
+        scope.awaitsOtherSites()
+            && members.getAllMembers().stream()
+                .allMatch(member -> member.site().equals(candidate.site()));
+    return (!mayHaveGrown || hasAllCommittedEntries())
+        && (isWonAmongAllVoters() || isGrantedByRemainingVoters());
+  }
+
+  /** Returns the members that the winner must log first, or null if they stay. */
+  @Nullable GroupMembers findReducedMembers() {
+    return !isWonAmongAllVoters() && scope.needsRemoval(members)
+        ? scope.removeGoneVoters(members)
+        : null;
+  }
+
+  private boolean isGrantedByRemainingVoters() {
+    List<NodeId> remainingVoters = scope.listRemainingVoters(members);
+    return scope.permitsElection(members)
+        && remainingVoters.contains(candidate)
+        && countVotes(remainingVoters, Ballot::isDurable) == remainingVoters.size()
+        && 2 * countVotes(remainingVoters, this::knowsMembers) > remainingVoters.size();
+  }
+
+  private boolean isWonAmongAllVoters() {
     if (countVotes(members.voters(), Ballot::isDurable) < members.getMajority()) {
       return false;
     }

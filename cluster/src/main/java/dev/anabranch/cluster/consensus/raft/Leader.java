@@ -60,6 +60,10 @@ final class Leader {
     olderCommitIndex = recentCommitIndex;
     updateMembers();
     boolean isFirstLeader = state.getLastEntry().getTerm() == 0;
+    GroupMembers reducedMembers = election.findReducedMembers();
+    if (reducedMembers != null) {
+      appendEntry(LogEntry.newBuilder().setMembers(reducedMembers.encode()));
+    }
     if (!election.hasAllCommittedEntries() && !isFirstLeader) {
       // It precedes the admissions, so a majority of admitted voters implies this entry.
       appendEntry(

@@ -115,6 +115,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public void setElectionScope(ElectionScope scope) {
+    state.setElectionScope(scope);
+  }
+
+  @Override
   public void advanceCommit() {
     state.raiseCommitIndex(state.getContext().replicatedState().getApplied().getIndex());
     if (leader == null) {

@@ -16,6 +16,7 @@ final class RaftState {
 
   private final RaftContext context;
   private final RaftStorage storage;
+  private ElectionScope electionScope = ElectionScope.DEFAULT;
   private long commitIndex;
   private @Nullable NodeId leader;
   private long recoveryNonce;
@@ -36,6 +37,14 @@ final class RaftState {
 
   void handleTick() {
     uptimeTicks++;
+  }
+
+  ElectionScope getElectionScope() {
+    return electionScope;
+  }
+
+  void setElectionScope(ElectionScope scope) {
+    electionScope = scope;
   }
 
   long getTerm() {

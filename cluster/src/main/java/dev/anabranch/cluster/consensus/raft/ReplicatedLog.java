@@ -28,6 +28,9 @@ public interface ReplicatedLog {
   /** Takes a broken connection as a hint that {@code peer} has stopped. */
   void handleDisconnect(NodeId peer);
 
+  /** Applies to the elections that this replica starts from now on. */
+  void setElectionScope(ElectionScope scope);
+
   void advanceCommit();
 
   void sendMessages();

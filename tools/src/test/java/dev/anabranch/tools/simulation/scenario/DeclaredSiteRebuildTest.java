@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
+import dev.anabranch.tools.simulation.worker.Step;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** East, which has half of the global voters, is destroyed, and west declares it lost. */
 class DeclaredSiteRebuildTest {
@@ -30,9 +30,6 @@ class DeclaredSiteRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The global group needs its old voters' names to replace them",
-      withExceptions = AssertionError.class)
   void siteJoinsUnderNewNodeNames() {
     east.cutPower();
     west.killNodes();
@@ -45,6 +42,26 @@ class DeclaredSiteRebuildTest {
     east.rebuildWithNewNodeNames();
 
     assertDeclarationCommits();
+  }
+
+  @Test
+  void siteJoinsUnderNewNodeNamesWithoutADeclaration() {
+    west.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+    scenario.awaitReplication();
+    east.cutPower();
+    for (SimulatedNode node : west.getNodes()) {
+      node.getMachine().killProcess();
+      node.setConfig(OPTIONS.createConfig(node.getNodeId(), "east", OPTIONS.nodesPerSite() + 1));
+      node.start();
+    }
+
+    east.rebuildWithNewNodeNames();
+
+    assertDeclarationCommits();
+    assertThat(west.getClient().describeNamespace().getLease().getGrantCount()).isEqualTo(6);
+    east.getClient().failOverGracefully();
+    east.getClient().signalWorkflow("shipment", "arrived");
+    scenario.finish();
   }
 
   private void declareEastLost() {

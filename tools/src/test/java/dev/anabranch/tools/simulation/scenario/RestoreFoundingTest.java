@@ -1,19 +1,24 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.anabranch.cluster.storage.ValueFile;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.environment.VirtualMachine;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.io.IOException;
@@ -25,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The nodes and sites of a restore start with different backups, options or disks. */
@@ -239,18 +245,18 @@ class RestoreFoundingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void nodeWithADiskFromBeforeTheRestoreHaltsAlone(int siteCount) throws IOException {
+  @CsvSource({"1,false", "3,false", "1,true"})
+  void nodeWithADiskFromBeforeTheRestoreHaltsAlone(int siteCount, boolean isOfEarlierRelease)
+      throws IOException {
     ScenarioOptions options = siteCount == 1 ? ONE_SITE : THREE_SITES;
     Scenario scenario = startWithWorkflows(options);
-    for (int restartCount = 0; restartCount < 4; restartCount++) {
-      scenario.getSites().forEach(SimulatedSite::killNodes);
-      scenario.healFaults();
-      scenario.runFor(RESTORE_DURATION);
-    }
+    raiseTerms(scenario);
     SimulatedSite east = scenario.getSite("east");
     SimulatedNode outdated = east.getNodes().getLast();
     SimulatedBackup backup = createBackup(east);
+    if (isOfEarlierRelease) {
+      clearFoundingId(outdated);
+    }
     VirtualDisk.Image image = outdated.getMachine().getDisk().copyImage();
     scenario.loseAllSites();
     backup.restoreSite(east, options, true);
@@ -280,6 +286,77 @@ class RestoreFoundingTest {
           .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
           .hasSize(1);
     }
+  }
+
+  @Test
+  void siteWithDisksFromBeforeTheRestoreHaltsAlone() throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    raiseTerms(scenario);
+    SimulatedSite west = scenario.getSite("west");
+    SimulatedBackup backup = createBackup(scenario.getSite("east"));
+    List<VirtualDisk.Image> images = west.copyDisks();
+    scenario.loseAllSites();
+    backup.restoreSite(scenario.getSite("east"), THREE_SITES, true);
+    scenario.healFaults();
+    scenario.runFor(RESTORE_DURATION);
+
+    west.getNodes()
+        .forEach(
+            node ->
+                node.getMachine()
+                    .expectHalts(cause -> String.valueOf(cause).contains("another founding")));
+    west.restoreDisks(images, /* hasRestoredOption= */ false);
+    scenario.runFor(RESTORE_DURATION);
+
+    assertThat(scenario.getNodes())
+        .filteredOn(node -> !node.isReady())
+        .containsExactlyElementsOf(west.getNodes());
+    scenario.getSite("central").getClient().failOverByForce();
+    assertWorkflowsAcceptSignals(scenario);
+  }
+
+  @Test
+  void restoreOfEverySiteNeedsTheNamespaces() throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    SimulatedSite central = scenario.getSite("central");
+    SimulatedBackup backup = createBackup(central);
+    VirtualMachine firstFounder = scenario.getNodes().getFirst().getMachine();
+    firstFounder.expectHalts(cause -> String.valueOf(cause).contains("--all-sites-lost"));
+
+    scenario.loseAllSites();
+    backup.restoreSite(central, THREE_SITES, false);
+    scenario.healFaults();
+    scenario.runFor(RESTORE_DURATION);
+
+    assertThat(firstFounder.getHaltCauses()).hasSize(1);
+    assertThat(scenario.getNodes()).noneMatch(SimulatedNode::isReady);
+  }
+
+  @Test
+  void configurationMustListTheSitesOfTheBackup() throws IOException {
+    SimulatedSite east = startWithWorkflows(THREE_SITES).getSite("east");
+    SimulatedBackup backup = createBackup(east);
+
+    assertThatThrownBy(() -> backup.restoreSite(east, ONE_SITE, true))
+        .hasMessageContaining("has the site central");
+  }
+
+  private static void raiseTerms(Scenario scenario) {
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      scenario.getSites().forEach(SimulatedSite::killNodes);
+      scenario.healFaults();
+      scenario.runFor(RESTORE_DURATION);
+    }
+  }
+
+  /** Leaves the site state as release 0.2.0 wrote it. */
+  private static void clearFoundingId(SimulatedNode node) throws IOException {
+    ValueFile file = new ValueFile(node.getProcess().getDisk(), "membership/site-state", 1);
+    file.writeValue(
+        SiteState.parseFrom(requireNonNull(file.readValue())).toBuilder()
+            .clearFoundingId()
+            .build()
+            .toByteArray());
   }
 
   private static Scenario startWithWorkflows(ScenarioOptions options) {

@@ -41,11 +41,16 @@ final class SiteAdditionScenarioTest {
             .setNamespace(Scenario.NAMESPACE)
             .addAllSites(extended.sites())
             .build();
-    assertThatThrownBy(() -> east.call(AdminServiceGrpc.getUpdateNamespaceMethod(), request))
-        .hasMessageContaining("has never started");
-
-    SignalProbe probe = SignalProbe.start(scenario, "east", "shipment");
+    // The only site cannot tell its disks from copies that predate the new site, until that
+    // answers.
+    boolean awaitsAddedSite = siteCount == 1;
+    assertThatThrownBy(() -> east.callOnce(AdminServiceGrpc.getUpdateNamespaceMethod(), request))
+        .hasMessageContaining(awaitsAddedSite ? "leader" : "has never started");
     SimulatedSite added = scenario.addSite(extended.withNodesPerSite(addedNodeCount));
+    if (awaitsAddedSite) {
+      east.awaitActive();
+    }
+    SignalProbe probe = SignalProbe.start(scenario, "east", "shipment");
     scenario.runFor(Duration.ofSeconds(60));
     east.call(AdminServiceGrpc.getUpdateNamespaceMethod(), request);
     scenario.waitUntil(

@@ -1,0 +1,85 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import dev.anabranch.tools.simulation.worker.Step;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The voters of the global group are not the sites that exist. */
+class GlobalElectionScopeTest {
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(30);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void upgradeNeedsNoVoterOfARetiredSite(int nodeCount) {
+    ScenarioOptions options = ScenarioOptions.DEFAULT.withNodesPerSite(nodeCount);
+    Scenario scenario =
+        Scenario.start(options, new VirtualEnvironment(options.seed()), FormatVersions.VERSION_2);
+    ScenarioClient east = scenario.getSite("east").getClient();
+    east.startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+    scenario.runFor(SETTLING_TIME);
+    scenario.getSite("west").cutPower();
+    scenario.runFor(SETTLING_TIME);
+    east.call(
+        AdminServiceGrpc.getRetireSiteMethod(),
+        RetireSiteRequest.newBuilder().setSite("west").build());
+
+    for (String site : List.of("central", "east")) {
+      scenario.getSite(site).upgradeFormat();
+      scenario.runFor(SETTLING_TIME);
+      east.signalWorkflow("shipment", "upgraded");
+    }
+
+    assertThat(east.describeNamespace().getDeploymentFormatVersion())
+        .isEqualTo(FormatVersions.CURRENT);
+  }
+
+  @Test
+  void copyFromBeforeOtherSitesJoinedAcceptsNoWrite() {
+    ScenarioOptions options =
+        ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1);
+    ScenarioOptions extended = options.withSites(List.of("east", "west"));
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedNode node = east.getNodes().getFirst();
+    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+    List<VirtualDisk.Image> images = east.copyDisks();
+    east.killNodes();
+    node.setConfig(extended.createConfig(node.getNodeId()));
+    node.start();
+    SimulatedSite west = scenario.addSite(extended);
+    scenario.runFor(SETTLING_TIME);
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getUpdateNamespaceMethod(),
+            UpdateNamespaceRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .addAllSites(extended.sites())
+                .build());
+    scenario.runFor(SETTLING_TIME);
+    String requestId = east.getClient().signalWorkflow("shipment", "replicated").getRequestId();
+    scenario.awaitReplication();
+
+    NetworkFault isolation = east.isolate();
+    east.restoreDisks(images, /* hasRestoredOption= */ false);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(east.getClient().describeNamespace().getWritablePartitionCount()).isZero();
+    isolation.heal();
+    scenario.runFor(SETTLING_TIME);
+    for (SimulatedSite site : List.of(east, west)) {
+      assertThat(site.getClient().getHistory("shipment", "").toString()).contains(requestId);
+    }
+  }
+}
