@@ -11,3 +11,15 @@ of their schedule-to-close timeout.
 **Test:** `SalvageByInputTest.stepsStopWaitingForATailWhoseSourceIsDown` and `stepWaitsForATailThatTakesLongerThanTheIdleTimeout`.
 
 **Cost:** A new partition leader starts the 5 minutes again.
+
+## More than 256 marked steps
+
+**Cause:** The state keeps the inputs of the last 256 marked steps, so that no result is used twice. Once all 256 were from after the
+failover, any lost result could have been used and forgotten, so none was salvaged.
+
+**Fix:** A salvaged step records the transition that first saved its result, and the state keeps the highest such ID that it has evicted.
+Only results up to that ID are refused. The winner's own steps do not raise it, and lost results that are used in their order stay above it.
+
+**Test:** `SalvageTest.salvagesByInputHoweverManyStepsPrecede`.
+
+**Open:** A step runs again if the winner reaches it more than 256 marked steps after one that followed it on the losing branch.

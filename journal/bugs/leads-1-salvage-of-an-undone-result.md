@@ -46,3 +46,7 @@ knows of B. Only a wait before B prevents that. Multi-site durability is that wa
 types are compensations. For all steps it would end the asynchronous replication that the design requires.
 
 `SalvageTest` has both cases with one helper method. That of workflow 2 stays an expected failure.
+
+The argument does not cover one narrow variant: the signal is itself lost, and followed the compensation. Re-injection could hold it
+until the winner has run the timer and salvaged B. That was designed and not built. The server cannot tell whether the winner is still
+on its way to B, so the held signal would make another workflow's own timeout fire, or arrive after its close.

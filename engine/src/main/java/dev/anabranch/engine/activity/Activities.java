@@ -16,6 +16,7 @@ import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingActivityOrBuilder;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
+import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.enums.v1.TimeoutType;
@@ -73,8 +74,11 @@ public final class Activities {
       Decision decision,
       PendingActivity activity,
       ActivityTaskCompletedEventAttributes completion,
-      boolean salvaged) {
-    StepReceipt.Builder receipt = createReceipt(activity).setSalvaged(salvaged);
+      @Nullable CompletedStep lostStep) {
+    StepReceipt.Builder receipt = createReceipt(activity);
+    if (lostStep != null) {
+      receipt.setSalvaged(true).setResultOriginId(CompletedInputs.getResultOriginId(lostStep));
+    }
     if (isSalvagedByInput(decision, activity)) {
       receipt.setInputKey(Fingerprints.getInputKey(activity.getAttributes()));
     }

@@ -86,7 +86,7 @@ public final class ActivityTaskHandler {
       if (request.hasResult()) {
         completion.setResult(request.getResult());
       }
-      Activities.completeActivity(decision, activity, completion.build(), /* salvaged= */ false);
+      Activities.completeActivity(decision, activity, completion.build(), /* lostStep= */ null);
     }
     return RespondActivityTaskCompletedResponse.getDefaultInstance();
   }

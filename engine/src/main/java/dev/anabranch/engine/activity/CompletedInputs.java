@@ -1,41 +1,68 @@
 package dev.anabranch.engine.activity;
 
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.CompletedInput;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
-import java.util.ArrayList;
-import java.util.List;
+import dev.anabranch.protocol.transition.StepReceipt;
 
 /**
- * The input keys of a branch's recent steps. They are part of the fold, so no site can salvage one
- * result twice by input, in whatever order it receives the branches.
+ * The input keys of a branch's recent steps, and a bound on the lost results that its earlier steps
+ * have used. They are part of the fold, so no site can salvage one result twice by input, in
+ * whatever order it receives the branches.
  */
 public final class CompletedInputs {
   public static final int MAX_COUNT = 256;
 
   private CompletedInputs() {}
 
-  public static void addInput(WorkflowState.Builder state, long inputKey) {
-    List<CompletedInput> inputs = new ArrayList<>(state.getCompletedInputsList());
-    inputs.add(
+  public static void addInput(WorkflowState.Builder state, StepReceipt receipt) {
+    CompletedInput.Builder input =
         CompletedInput.newBuilder()
-            .setInputKey(inputKey)
-            .setFailoverVersion(state.getTipId().getFailoverVersion())
-            .build());
-    state
-        .clearCompletedInputs()
-        .addAllCompletedInputs(
-            inputs.subList(Math.max(0, inputs.size() - MAX_COUNT), inputs.size()));
+            .setInputKey(receipt.getInputKey())
+            .setFailoverVersion(state.getTipId().getFailoverVersion());
+    if (!receipt.getSalvaged() || !TransitionIds.isNone(receipt.getResultOriginId())) {
+      input.setResultOriginId(receipt.getResultOriginId());
+    }
+    state.addCompletedInputs(input);
+    if (state.getCompletedInputsCount() > MAX_COUNT) {
+      TransitionId bound = getOriginBound(state.getCompletedInputs(0));
+      if (TransitionIds.isAfter(bound, state.getEvictedResultBound())) {
+        state.setEvictedResultBound(bound);
+      }
+      state.removeCompletedInputs(0);
+    }
   }
 
-  /** Returns false if the branch that has {@code inputs} has certainly not used {@code step}. */
-  public static boolean canHaveUsed(List<CompletedInput> inputs, CompletedStep step) {
-    // A result is salvaged only under a later version than its own.
-    boolean canHaveEvicted =
-        inputs.size() == MAX_COUNT
-            && inputs.getFirst().getFailoverVersion() > step.getFailoverVersion();
-    return canHaveEvicted
-        || inputs.stream()
+  /** Returns false if the branch of {@code state} has certainly not used {@code step}. */
+  public static boolean canHaveUsed(WorkflowState state, CompletedStep step) {
+    TransitionId originId = getResultOriginId(step);
+    // An earlier release evicted entries without raising the bound.
+    boolean hasLegacyEvictions =
+        state.getCompletedInputsCount() == MAX_COUNT
+            && !state.getCompletedInputs(0).hasResultOriginId();
+    return isCovered(originId, state.getEvictedResultBound())
+        || (hasLegacyEvictions && isCovered(originId, getOriginBound(state.getCompletedInputs(0))))
+        || state.getCompletedInputsList().stream()
             .anyMatch(input -> input.getInputKey() == step.getReceipt().getInputKey());
+  }
+
+  /** Returns the transition that first saved the result, or no ID if that is unknown. */
+  public static TransitionId getResultOriginId(CompletedStep step) {
+    return step.getReceipt().getSalvaged()
+        ? step.getReceipt().getResultOriginId()
+        : TransitionIds.createId(step.getFailoverVersion(), step.getOriginSequence());
+  }
+
+  private static boolean isCovered(TransitionId originId, TransitionId bound) {
+    return !TransitionIds.isNone(bound) && !TransitionIds.isAfter(originId, bound);
+  }
+
+  /** A result is salvaged only under a later version than its own. */
+  private static TransitionId getOriginBound(CompletedInput input) {
+    return input.hasResultOriginId()
+        ? input.getResultOriginId()
+        : TransitionIds.createId(input.getFailoverVersion(), 0);
   }
 }

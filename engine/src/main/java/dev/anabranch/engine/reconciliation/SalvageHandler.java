@@ -146,7 +146,7 @@ public final class SalvageHandler {
     long inputKey = Fingerprints.getInputKey(activity.getAttributes());
     return candidates.stream()
         .filter(step -> step.getReceipt().getInputKey() == inputKey)
-        .filter(step -> !CompletedInputs.canHaveUsed(state.getCompletedInputsList(), step))
+        .filter(step -> !CompletedInputs.canHaveUsed(state, step))
         .findFirst();
   }
 
@@ -165,7 +165,7 @@ public final class SalvageHandler {
     if (step.hasFailureEvent()) {
       Activities.salvageFailure(decision, salvaged, step.getFailureEvent());
     } else {
-      Activities.completeActivity(decision, salvaged, step.getCompletion(), /* salvaged= */ true);
+      Activities.completeActivity(decision, salvaged, step.getCompletion(), step);
     }
   }
 }

@@ -78,6 +78,7 @@ public final class RunApplier {
           .setDeletedRun(summarizeRun(state.getRun()))
           .clearRun()
           .clearCompletedInputs()
+          .clearEvictedResultBound()
           .clearOverrideOriginId()
           .setDeletedRunId(deleted.getRunId());
       Suspensions.trimTombstone(state);

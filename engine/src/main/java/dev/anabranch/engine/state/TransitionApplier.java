@@ -168,7 +168,7 @@ public final class TransitionApplier {
       getRunBuilder().setLastSalvageVersion(state.getTipId().getFailoverVersion());
     }
     if (record.getStep().hasInputKey()) {
-      CompletedInputs.addInput(state, record.getStep().getInputKey());
+      CompletedInputs.addInput(state, record.getStep());
     }
     if (record.hasInput()) {
       VersioningApplier.applyReceipt(state, record.getInput());

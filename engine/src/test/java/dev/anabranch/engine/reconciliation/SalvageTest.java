@@ -19,6 +19,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,6 +178,29 @@ class SalvageTest {
       scheduleCharge(branch, "x");
       assertThat(branch.salvageFrom(loser)).isZero();
     }
+  }
+
+  @Test
+  void salvagesByInputHoweverManyStepsPrecede() {
+    loser.setSettings(
+        NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());
+    TestBranch winner = loser.fork();
+    List<String> inputs =
+        IntStream.rangeClosed(0, CompletedInputs.MAX_COUNT + 1)
+            .mapToObj(Integer::toString)
+            .toList();
+    inputs.forEach(input -> runCharge(loser, input));
+    inputs.forEach(input -> runCharge(winner, "own " + input));
+
+    for (String input : inputs) {
+      scheduleCharge(winner, input);
+      salvageSteps(winner);
+      assertThat(winner.getRun().getActivitiesList()).isEmpty();
+    }
+    scheduleCharge(winner, inputs.getFirst());
+    salvageSteps(winner);
+
+    assertThat(winner.getRun().getActivitiesList()).hasSize(1);
   }
 
   @Test
