@@ -48,7 +48,7 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   /** Twice the time that the manual allows between the backups of one restore. */
-  private static final Duration MAX_BACKUP_SPREAD = Duration.ofHours(48);
+  private static final Duration MAX_BACKUP_SPREAD = Duration.ofDays(2);
 
   /** Completes on the session's loop with the store, whose changes have committed. */
   static CompletableFuture<DirectoryStore> loadStore(

@@ -74,7 +74,7 @@ final class LostEffects {
       Range<Long> versions =
           Range.openClosed(previous.getFailoverVersion(), log.getWatermark().getFailoverVersion());
       if (FailoverVersions.spansLoss(versions.lowerEndpoint(), versions.upperEndpoint())
-          || versionsAfterLostSites.stream().anyMatch(versions::contains)) {
+          || versionsAfterLostSites.stream().anyMatch(versions)) {
         earliestMillis = Math.min(earliestMillis, previous.getCompleteThroughMillis());
       }
       for (Watermark required : log.getActivation().getWatermarksList()) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * Finds the messages of one workflow whose removal from the outbox has outlived their effect.
@@ -87,8 +86,11 @@ final class LostMessageScan {
 
   /** The result is empty if the transition has been purged since the scan. */
   private static List<WorkflowMessage> readMessages(WorkflowRows rows, LostMessage lost) {
-    return Stream.ofNullable(rows.findTransition(lost.enqueuedId()))
-        .flatMap(transition -> transition.getRecordsList().stream())
+    Transition transition = rows.findTransition(lost.enqueuedId());
+    if (transition == null) {
+      return List.of();
+    }
+    return transition.getRecordsList().stream()
         .map(TransitionRecord::getMessageEnqueued)
         .filter(message -> message.getId().equals(lost.messageId()))
         .toList();
