@@ -21,6 +21,8 @@ public record CallHeaders(
   boolean hasCoreClient() {
     return switch (clientName) {
       case "temporal-python", "temporal-dotnet", "temporal-ruby", "temporal-rust" -> true;
+      // Its NativeConnection uses the library, and sends the same name as its Connection.
+      case "temporal-typescript" -> true;
       default -> false;
     };
   }

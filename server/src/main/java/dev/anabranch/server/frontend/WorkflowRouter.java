@@ -335,10 +335,11 @@ public final class WorkflowRouter {
     /** An SDK repeats a wait that ends without a result, except that of a query. */
     private Duration getWaitTime() {
       Duration waitTime = context.limitWaitTime(method.maxWait());
-      // A shorter deadline is the caller's own, and a repeated wait would restart it.
+      // An update fails at a shorter deadline, and a repeated wait would restart that deadline.
       if (!context.getHeaders().hasCoreClient()
           || method.equals(WorkflowMethods.QUERY)
-          || context.getRemainingTime().compareTo(method.maxWait()) <= 0) {
+          || (!method.kind().isRead()
+              && context.getRemainingTime().compareTo(method.maxWait()) <= 0)) {
         return waitTime;
       }
       Duration remainingTime =

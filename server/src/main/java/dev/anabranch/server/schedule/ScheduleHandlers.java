@@ -7,8 +7,11 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.job.ScheduleEdit;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.errordetails.v1.WorkflowExecutionAlreadyStartedFailure;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
@@ -36,6 +39,9 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
           Decision decision = update.getDecision();
           if (decision.hasOpenRun()) {
             requireRetriedCreation(decision, request);
+          } else if (isApplied(update, request.getRequestId())) {
+            // The schedule has been deleted since.
+            return CreateScheduleResponse.getDefaultInstance();
           } else {
             ScheduleEdits.acceptEdit(
                 update, request.getRequestId(), ScheduleEdit.newBuilder().setCreate(request));
@@ -53,7 +59,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
         List.of(InputIds.forScheduleEdit(request.getRequestId())),
         update -> {
           ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
-          if (!schedule.hasRequest(request.getRequestId())) {
+          if (!isRetriedEdit(update, schedule, request.getRequestId())) {
             if (!request.getConflictToken().isEmpty()
                 && !request.getConflictToken().equals(ScheduleViews.getConflictToken(schedule))) {
               throw new ApiException(
@@ -73,7 +79,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
         List.of(InputIds.forScheduleEdit(request.getRequestId())),
         update -> {
           ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
-          if (!schedule.hasRequest(request.getRequestId())) {
+          if (!isRetriedEdit(update, schedule, request.getRequestId())) {
             ScheduleEdits.acceptEdit(
                 update, request.getRequestId(), ScheduleEdit.newBuilder().setPatch(request));
           }
@@ -132,6 +138,19 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
     return call.getPartition()
         .readWorkflow(call.getKey())
         .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()));
+  }
+
+  /** Under format version 2, only the recent request IDs are known. */
+  private static boolean isRetriedEdit(
+      WorkflowTransaction update, ScheduleEditor schedule, String requestId) {
+    return schedule.hasRequest(requestId)
+        || (isApplied(update, requestId)
+            && !requestId.equals(schedule.getJob().definition().getCreationRequestId()));
+  }
+
+  private static boolean isApplied(WorkflowTransaction update, String requestId) {
+    InputOccurrence edit = update.findInput(InputIds.forScheduleEdit(requestId));
+    return edit != null && edit.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED;
   }
 
   private static void requireRetriedCreation(Decision decision, CreateScheduleRequest request) {

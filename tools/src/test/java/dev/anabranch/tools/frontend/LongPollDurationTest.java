@@ -3,6 +3,7 @@ package dev.anabranch.tools.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
@@ -14,8 +15,10 @@ import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait ends while its SDK would still retry it if its connection were closed. */
 class LongPollDurationTest {
@@ -25,8 +28,13 @@ class LongPollDurationTest {
       Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1));
 
   @ParameterizedTest
-  @CsvSource({"temporal-python, 5", "temporal-go, 20"})
-  void waitForAResultEndsWithoutEvents(String sdkName, long expectedSeconds) {
+  @CsvSource({
+    "temporal-python, 70, 5",
+    "temporal-python, 15, 5",
+    "temporal-typescript, 70, 5",
+    "temporal-go, 70, 20"
+  })
+  void waitForAResultEndsWithoutEvents(String sdkName, long timeoutSeconds, long expectedSeconds) {
     var request =
         scenario
             .getRequests()
@@ -38,7 +46,10 @@ class LongPollDurationTest {
 
     assertThat(
             measureCall(
-                sdkName, WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request))
+                sdkName,
+                WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+                request,
+                timeoutSeconds))
         .isEqualTo(expectedSeconds);
   }
 
@@ -48,18 +59,40 @@ class LongPollDurationTest {
     var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "book");
 
     assertThat(
-            measureCall(sdkName, WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request))
+            measureCall(
+                sdkName,
+                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+                request,
+                /* timeoutSeconds= */ 70))
         .isEqualTo(expectedSeconds);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An update with a deadline of 11 to 20 s stays open after Core's retries have ended",
+      withExceptions = ApiException.class)
+  void waitForAnUpdateWithAShortDeadlineEndsWithinTheRetryTime() {
+    var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "book");
+
+    assertThat(
+            measureCall(
+                "temporal-python",
+                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+                request,
+                /* timeoutSeconds= */ 15))
+        .isLessThan(10);
   }
 
   /** Returns the virtual seconds until a call to a workflow without a worker succeeds. */
   private <Q extends Message, R extends Message> long measureCall(
-      String sdkName, MethodDescriptor<Q, R> method, Q request) {
+      String sdkName, MethodDescriptor<Q, R> method, Q request, long timeoutSeconds) {
     SimulatedSite site = scenario.getSite("east");
     site.getClient().startWorkflow(WORKFLOW_ID);
     ApiChannel channel = site.getBalancer().openChannel(new CallHeaders(sdkName, true, "", true));
     long startNanos = scenario.getScheduler().getNowNanos();
-    scenario.getScheduler().awaitResult(channel.call(method, request, Duration.ofSeconds(70)));
+    scenario
+        .getScheduler()
+        .awaitResult(channel.call(method, request, Duration.ofSeconds(timeoutSeconds)));
     return Math.round((scenario.getScheduler().getNowNanos() - startNanos) / 1e9);
   }
 }

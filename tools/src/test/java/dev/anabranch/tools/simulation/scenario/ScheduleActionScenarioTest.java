@@ -18,11 +18,13 @@ import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTIO
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
@@ -32,6 +34,7 @@ import io.temporal.api.schedule.v1.SchedulePatch;
 import io.temporal.api.schedule.v1.ScheduleSpec;
 import io.temporal.api.schedule.v1.ScheduleState;
 import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
+import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
@@ -97,6 +100,79 @@ final class ScheduleActionScenarioTest {
     assertThat(describeSchedule(client).getInfo().getRecentActionsList())
         .extracting(ScheduleActionResult::getStartWorkflowStatus)
         .containsExactly(WORKFLOW_EXECUTION_STATUS_TERMINATED, WORKFLOW_EXECUTION_STATUS_RUNNING);
+  }
+
+  @Test
+  void triggerThatIsRetriedAfterManyOthersRunsOnce() {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL);
+    int triggerCount = 25;
+
+    for (int index = 0; index <= triggerCount; index++) {
+      client.call(
+          WorkflowServiceGrpc.getPatchScheduleMethod(),
+          PatchScheduleRequest.newBuilder()
+              .setNamespace(Scenario.NAMESPACE)
+              .setScheduleId(SCHEDULE_ID)
+              .setRequestId("trigger-" + index % triggerCount)
+              .setPatch(createTrigger())
+              .build());
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(client.listRuns()).hasSize(triggerCount);
+  }
+
+  @Test
+  void retriedCreationDoesNotRestoreADeletedSchedule() {
+    var method = WorkflowServiceGrpc.getCreateScheduleMethod();
+    var creation =
+        scenario
+            .getRequests()
+            .createSchedule(SCHEDULE_ID, Payloads.getDefaultInstance(), Duration.ofDays(1), 1);
+    client.call(method, creation);
+    ScheduleSteps.deleteSchedule(client);
+
+    client.call(method, creation);
+
+    assertThatThrownBy(() -> describeSchedule(client)).hasMessage("schedule not found");
+  }
+
+  @Test
+  void largeScheduleThatALargeFailureHasPausedCanBeUnpaused() {
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    schedule.getPoliciesBuilder().setPauseOnFailure(true);
+    schedule
+        .getActionBuilder()
+        .getStartWorkflowBuilder()
+        .getInputBuilder()
+        .addPayloadsBuilder()
+        .setData(ByteString.copyFrom(new byte[1_900_000]));
+    createSchedule(scenario, schedule);
+    var task =
+        client.call(
+            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+            PollWorkflowTaskQueueRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskQueue(RequestFactory.TASK_QUEUE)
+                .build());
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken());
+    completion
+        .addCommandsBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION)
+        .getFailWorkflowExecutionCommandAttributesBuilder()
+        .getFailureBuilder()
+        .setMessage("x".repeat(250_000));
+    client.call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+    scenario.runFor(Duration.ofSeconds(3));
+    assertThat(describeSchedule(client).getSchedule().getState().getPaused()).isTrue();
+
+    patchSchedule(client, SchedulePatch.newBuilder().setUnpause("repaired"));
+    scenario.runFor(Duration.ofSeconds(3));
+
+    assertThat(describeSchedule(client).getSchedule().getState().getPaused()).isFalse();
   }
 
   @Test
