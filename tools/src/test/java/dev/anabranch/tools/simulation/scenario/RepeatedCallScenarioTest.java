@@ -114,6 +114,7 @@ final class RepeatedCallScenarioTest {
     scenario.runFor(Duration.ofMillis(200));
     String nextRunId = startRunWithActivity();
     var expected = client.describeRun(WORKFLOW_ID, nextRunId);
+    scenario.runFor(Duration.ofMillis(200));
     fault.heal();
     assertThat(call).isNotDone();
 
