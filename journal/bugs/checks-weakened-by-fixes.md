@@ -4,8 +4,6 @@
 
 | Check | Change | To restore it |
 | --- | --- | --- |
-| `SignalDeliveryInvariant`, `SingleEffectInvariant` | Each receipt with `orphan_start_id` allows one more delivery | Verify that the first recipient was a terminated orphan |
-| `FoldPropertyTest` | It allows one receipt for each disposition, in any order | Reject a late receipt after a delivered one |
 | `GrpcListenerTest`, `RequestLimitsTest` | No case has a message that is still too deep after it was shortened | Add one |
 
 ## Restored for the default of restarted disks
@@ -18,3 +16,10 @@
 | `OldCopyCasesTest.siteOnCopiesStillShowsAStrandedTail` | It restarts at once again |
 | `PartialOutage` | With the default it also cuts the power of one site, of which a node stays down, and expects a failover |
 | `PeerObservationsTest`, `RecoveredIncarnationsTest` | The bounds of 800 ms and 2 s stay removed. They were no proof, and the setting requires `--restored` for every copy |
+
+## Restored for orphans and late signals
+
+| Check | Now |
+| --- | --- |
+| `SignalDeliveryInvariant`, `SingleEffectInvariant` | `OrphanSignalInvariant` verifies each receipt with `orphan_start_id`: it names the signal's last recipient, which is closed, and whose termination as an orphan was commanded |
+| `FoldPropertyTest` | The only second receipt of a signal is the delivery of a late one |

@@ -113,7 +113,7 @@ public final class RandomSimulation {
       new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
     }
     if (options.seed() % 4 >= 2) {
-      new RelatedWorkflowLoad(scenario, workloads.getFirst()).start();
+      new RelatedWorkflowLoad(scenario, workloads.getFirst(), !options.confirmsMessages()).start();
     }
     if (reclaimsTombstones) {
       faults.disableLargeClockShifts();

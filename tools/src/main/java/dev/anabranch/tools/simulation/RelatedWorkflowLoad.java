@@ -25,11 +25,17 @@ final class RelatedWorkflowLoad {
   private final Scenario scenario;
   private final Workload workload;
   private final RequestFactory requests;
+  private final int maxChildSleepMillis;
 
   /** Independent of the scheduler's generator, so that a seed keeps its other draws. */
   private final SplittableRandom random;
 
-  RelatedWorkflowLoad(Scenario scenario, Workload workload) {
+  /**
+   * With {@code hasOrphans}, many children outlast a failover, so that they are open when they are
+   * suspended.
+   */
+  RelatedWorkflowLoad(Scenario scenario, Workload workload, boolean hasOrphans) {
+    this.maxChildSleepMillis = hasOrphans ? 40_000 : 4_000;
     this.scenario = scenario;
     this.workload = workload;
     this.requests = scenario.getRequests();
@@ -95,7 +101,7 @@ final class RelatedWorkflowLoad {
             case 2 -> drawSignalStep();
             case 3, 4 ->
                 new Step.RunSignaledChild(
-                    List.of(drawSignalStep(), new Step.Sleep(drawDuration(4_000))));
+                    List.of(drawSignalStep(), new Step.Sleep(drawDuration(maxChildSleepMillis))));
             default -> new Step.RunCompensatedActivity(drawDuration(900));
           });
     }

@@ -98,7 +98,7 @@ public record ScenarioOptions(
     return withConfigValue(CONFIRM_MESSAGES_KEY, false);
   }
 
-  boolean confirmsMessages() {
+  public boolean confirmsMessages() {
     return !Boolean.FALSE.equals(configValues.get(CONFIRM_MESSAGES_KEY));
   }
 
