@@ -6,7 +6,8 @@ client had repeated an update without a run ID, and the retry had reached anothe
 **Cause:** An update's input ID contains its chain, so the lost attempt and the retry were two inputs. The first was dropped with its chain.
 
 **Fix:** The reports look for the update ID in the other chains. If one has accepted the same name and arguments under a later
-failover version, the outcome is `ACCEPTED`. That is derived at each read, because the retry can follow the re-injection.
+failover version, the outcome is `ACCEPTED`. That is derived at each read, because the retry can follow the re-injection. Once a purge has freed
+either request, the update ID alone decides.
 
 **Test:** `RetriedUpdateReportTest`.
 

@@ -37,6 +37,9 @@ final class GapPrinter {
       case REPORT_GAP_KIND_SITE_BEHIND ->
           "this site cannot confirm that it has the active site's writes"
               + (gap.hasStartTime() ? " since " + formatTime(gap.getStartTime()) : "");
+      case REPORT_GAP_KIND_DROPPED_INPUTS_DELETED ->
+          "dropped inputs were deleted with their runs, the last at %s; `anabranch rollback list` has their IDs"
+              .formatted(formatTime(gap.getEndTime()));
       case REPORT_GAP_KIND_UNSPECIFIED, UNRECOGNIZED ->
           "the server reports the unknown gap kind " + gap.getKindValue();
     };

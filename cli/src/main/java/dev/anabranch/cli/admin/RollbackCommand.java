@@ -4,14 +4,20 @@ import static dev.anabranch.cli.admin.AdminOptions.CALL_TIMEOUT;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.ReportGap;
+import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +49,14 @@ public final class RollbackCommand {
       request.setPageToken(page.getNextPageToken());
     } while (!request.getPageToken().isEmpty());
     return allPages.clearNextPageToken();
+  }
+
+  private static List<ReportGap> listGapsOfWrites(ListLateSignalsResponse.Builder inputs) {
+    return inputs.getGapsList().stream().filter(gap -> !isDeletion(gap)).toList();
+  }
+
+  private static boolean isDeletion(ReportGap gap) {
+    return gap.getKind() == ReportGapKind.REPORT_GAP_KIND_DROPPED_INPUTS_DELETED;
   }
 
   @Command(
@@ -118,7 +132,10 @@ public final class RollbackCommand {
     public void run() {
       ListLateSignalsResponse.Builder inputs =
           admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
-      admin.printResult(inputs.clearDroppedInputs().build(), RollbackPrinter::printLateSignals);
+      List<ReportGap> gaps = listGapsOfWrites(inputs);
+      admin.printResult(
+          inputs.clearDroppedInputs().clearGaps().addAllGaps(gaps).build(),
+          RollbackPrinter::printLateSignals);
     }
   }
 
@@ -134,7 +151,14 @@ public final class RollbackCommand {
     public void run() {
       ListLateSignalsResponse.Builder inputs =
           admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
-      admin.printResult(inputs.clearSignals().build(), RollbackPrinter::printDroppedInputs);
+      List<ReportGap> gaps = new ArrayList<>(listGapsOfWrites(inputs));
+      inputs.getGapsList().stream()
+          .filter(RollbackCommand::isDeletion)
+          .max(Comparator.comparing(ReportGap::getEndTime, Timestamps.comparator()))
+          .ifPresent(gaps::add);
+      admin.printResult(
+          inputs.clearSignals().clearGaps().addAllGaps(gaps).build(),
+          RollbackPrinter::printDroppedInputs);
     }
   }
 

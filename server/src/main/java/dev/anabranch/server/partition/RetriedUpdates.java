@@ -4,12 +4,15 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.update.v1.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the retry of an update that its own chain did not get. A retry without a run ID goes to
@@ -23,30 +26,44 @@ public final class RetriedUpdates {
    * input}, in any chain, under a later failover version than the one that first accepted it.
    */
   public static boolean hasAcceptedRetry(WorkflowRows rows, Branch winner, WorkflowInput input) {
-    Request request = Updates.findRequest(input.getEvent());
-    if (request == null) {
+    InputReceipt receipt = input.getReceipt();
+    return hasAcceptedRetry(
+        rows,
+        winner,
+        receipt.getInputId(),
+        receipt.getOriginId(),
+        Updates.findRequest(input.getEvent()));
+  }
+
+  /** Once a purge has freed either request, the update ID alone decides. */
+  public static boolean hasAcceptedRetry(
+      WorkflowRows rows,
+      Branch winner,
+      String inputId,
+      TransitionId originId,
+      @Nullable Request request) {
+    if (!inputId.startsWith(InputIds.UPDATE_PREFIX)) {
       return false;
     }
-    long originVersion = input.getReceipt().getOriginId().getFailoverVersion();
+    String updateId = inputId.substring(inputId.indexOf('/', InputIds.UPDATE_PREFIX.length()) + 1);
     for (String prefix : rows.listInputIdPrefixes(InputIds.UPDATE_PREFIX)) {
-      String inputId = prefix + request.getMeta().getUpdateId();
       InputOccurrence last =
-          InputLookup.selectOccurrence(rows.readInputOccurrences(inputId), winner);
+          InputLookup.selectOccurrence(rows.readInputOccurrences(prefix + updateId), winner);
       if (last != null
           && last.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED
-          && last.getTransitionId().getFailoverVersion() > originVersion
-          && containsRequest(rows, last, request)) {
+          && last.getTransitionId().getFailoverVersion() > originId.getFailoverVersion()
+          && (request == null || mayContainRequest(rows, last, request))) {
         return true;
       }
     }
     return false;
   }
 
-  private static boolean containsRequest(
+  private static boolean mayContainRequest(
       WorkflowRows rows, InputOccurrence occurrence, Request expected) {
     Transition transition = rows.findTransition(occurrence.getTransitionId());
-    return transition != null
-        && Transitions.getInputs(transition).stream()
+    return transition == null
+        || Transitions.getInputs(transition).stream()
             .map(input -> Updates.findRequest(input.getEvent()))
             .anyMatch(request -> request != null && isSameUpdate(request, expected));
   }

@@ -22,6 +22,7 @@ import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
 import dev.anabranch.protocol.reconciliation.WorkflowSteps;
+import dev.anabranch.server.partition.DroppedInputDeletions;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
@@ -148,7 +149,16 @@ public final class PartitionReconciliation {
 
   public CompletableFuture<ListLateSignalsResponse> listLateSignals(
       ListLateSignalsRequest request) {
-    return readReport(reader -> LateSignals.readPage(reader, request));
+    long nowMillis = store.getContext().getWallClockMillis();
+    return readReport(
+        reader -> {
+          ListLateSignalsResponse.Builder page = LateSignals.readPage(reader, request).toBuilder();
+          if (request.getPageToken().isEmpty()) {
+            DroppedInputDeletions.findGap(reader, request.getNamespaceId(), nowMillis)
+                .ifPresent(page::addGaps);
+          }
+          return page.build();
+        });
   }
 
   public CompletableFuture<DeliverLateSignalResponse> deliverLateSignal(

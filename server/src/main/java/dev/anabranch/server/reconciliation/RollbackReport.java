@@ -98,12 +98,9 @@ final class RollbackReport {
           InputLookup.selectOccurrence(rows.readInputOccurrences(input.getInputId()), winner);
       if (occurrence != null) {
         InputOutcome outcome = getInputOutcome(input.getInputId(), occurrence);
-        WorkflowInput dropped =
-            outcome == InputOutcome.INPUT_OUTCOME_DROPPED
-                ? rows.findLateSignal(input.getInputId())
-                : null;
         boolean isRetried =
-            dropped != null && RetriedUpdates.hasAcceptedRetry(rows, winner, dropped);
+            outcome == InputOutcome.INPUT_OUTCOME_DROPPED
+                && hasAcceptedRetry(rows, winner, input.build());
         input.setOutcome(isRetried ? InputOutcome.INPUT_OUTCOME_ACCEPTED : outcome);
       } else if (!PendingInputs.hasRow(
           reader, rows.getKey(), input.getOriginId(), input.getInputId())) {
@@ -114,6 +111,14 @@ final class RollbackReport {
       addStepOutcomes(rows, report);
     }
     return report.build();
+  }
+
+  private static boolean hasAcceptedRetry(WorkflowRows rows, Branch winner, RolledBackInput input) {
+    WorkflowInput row = rows.findLateSignal(input.getInputId());
+    return row == null
+        ? RetriedUpdates.hasAcceptedRetry(
+            rows, winner, input.getInputId(), input.getOriginId(), null)
+        : RetriedUpdates.hasAcceptedRetry(rows, winner, row);
   }
 
   private void addStepOutcomes(WorkflowRows rows, RollbackRecord.Builder report) {

@@ -12,6 +12,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.DroppedInputDeletions;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -41,6 +42,7 @@ record TransitionPurge(
   private static final class Page {
     final List<byte[]> rowKeys = new ArrayList<>();
     int rowCount;
+    boolean hasDroppedInput;
     byte[] nextKey = {};
   }
 
@@ -63,6 +65,10 @@ record TransitionPurge(
       return completedFuture(null);
     }
     page.rowKeys.forEach(store.getSession()::delete);
+    if (page.hasDroppedInput) {
+      DroppedInputDeletions.recordDeletion(
+          store.getSession(), key.namespaceId(), store.getContext().getWallClockMillis());
+    }
     return page.rowCount < SLICE_SIZE
         ? completedFuture(null)
         : store.getPacer().acquirePermit(SLICE_SIZE / 4).thenCompose(_ -> deleteFrom(page.nextKey));
@@ -88,19 +94,19 @@ record TransitionPurge(
               || Transitions.getInputIds(transition).isEmpty()) {
             page.rowKeys.add(rowKey);
           }
-          addInputKeys(new WorkflowRows(reader, key), transition, page.rowKeys);
+          addInputKeys(new WorkflowRows(reader, key), transition, page);
           page.nextKey = KeyBuilder.getSuccessor(rowKey);
           return ++page.rowCount < SLICE_SIZE;
         });
     return page;
   }
 
-  private void addInputKeys(WorkflowRows rows, Transition transition, List<byte[]> rowKeys) {
+  private void addInputKeys(WorkflowRows rows, Transition transition, Page page) {
     boolean isWinning = winner.contains(transition.getId());
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       String inputId = input.getReceipt().getInputId();
       if (!isWinning) {
-        rowKeys.add(
+        page.rowKeys.add(
             WorkflowRows.getInputKey(
                 key, inputId, InputLookup.createOccurrence(transition, input)));
       }
@@ -111,7 +117,9 @@ record TransitionPurge(
       if (isWinning
           && mayHaveRow
           && !LateSignals.outlivesPurge(rows, inputId, winner, boundaryId)) {
-        rowKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
+        page.rowKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
+        WorkflowInput row = rows.findLateSignal(inputId);
+        page.hasDroppedInput |= row != null && DroppedInputDeletions.isDropped(rows, row);
       }
     }
   }

@@ -15,6 +15,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.DroppedInputDeletions;
 import dev.anabranch.server.partition.IndexUpdater;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.RunRecords;
@@ -50,6 +51,7 @@ public final class TreeTruncation {
   private final List<RunRecord> runRecords = new ArrayList<>();
 
   private final boolean hasLateSignal;
+  private final boolean hasDroppedInput;
 
   private TreeTruncation(
       KeyValueReader reader, WorkflowKey key, HistoryTree tree, TransitionId gcWatermarkId) {
@@ -69,6 +71,7 @@ public final class TreeTruncation {
           return true;
         });
     hasLateSignal = rows.hasLateSignal(input -> LateSignals.isLate(rows, input));
+    hasDroppedInput = rows.hasLateSignal(input -> DroppedInputDeletions.isDropped(rows, input));
     planDeletions(reader);
     planNewRoots(rows);
   }
@@ -129,9 +132,17 @@ public final class TreeTruncation {
                                   && condition.test(current, cut);
                           if (isAllowed) {
                             cut.stageWrites(store, current);
+                            cut.recordDroppedInputs(store);
                           }
                           return completedFuture(isAllowed);
                         }));
+  }
+
+  private void recordDroppedInputs(WorkflowStore store) {
+    if (hasDroppedInput) {
+      DroppedInputDeletions.recordDeletion(
+          store.getSession(), key.namespaceId(), store.getContext().getWallClockMillis());
+    }
   }
 
   /** Returns whether the cut removes a run or a late signal that clients can read. */

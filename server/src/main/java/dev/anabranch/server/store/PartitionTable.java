@@ -34,6 +34,8 @@ public enum PartitionTable {
    * (namespace ID, workflow ID, input ID): an input that some branch recorded as late or dropped.
    */
   LATE_SIGNAL(0x14),
+  /** (namespace ID): when a dropped input was last freed with its run. */
+  DROPPED_INPUT_DELETION(0x1f),
   /** (namespace ID, workflow ID): the running activity attempts that have a long timeout. */
   LONG_ATTEMPT(0x16),
   /** (namespace ID, workflow ID, cause, day): a reason why a step can have run twice. */

@@ -3,9 +3,15 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.reconciliation.ReportGap;
+import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +74,32 @@ class LateSignalRetentionTest extends RetentionFixture {
     west.getClient().failOverGracefully();
     deliverSignal(west, signal);
     assertThat(getSignals(west)).containsExactly(signal);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportHasAGapOnceADroppedInputIsFreed(boolean isDeletedFirst) {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+            scenario.getRequests().createCancel(WORKFLOW_ID));
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    if (isDeletedFirst) {
+      deleteRun(central, "");
+    }
+    finishScenario();
+
+    scenario.runFor(Duration.ofMinutes(4));
+
+    var request = ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
+    var report = west.getClient().call(AdminServiceGrpc.getListLateSignalsMethod(), request);
+    assertThat(report.getDroppedInputsList()).isEmpty();
+    assertThat(report.getGapsList())
+        .map(ReportGap::getKind)
+        .containsExactly(ReportGapKind.REPORT_GAP_KIND_DROPPED_INPUTS_DELETED);
   }
 
   private String createLateSignal() {

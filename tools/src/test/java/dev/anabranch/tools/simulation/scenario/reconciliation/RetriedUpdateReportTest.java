@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -42,6 +43,17 @@ class RetriedUpdateReportTest extends ThreeSiteFixture {
 
     assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
     assertThat(getStatus(west).getDroppedInputCount()).isZero();
+  }
+
+  @Test
+  void updateStaysAcceptedAfterTheDeletionOfTheRun() {
+    sendUpdate(central, update);
+    finishScenario();
+
+    deleteRun(central, "");
+    scenario.waitUntil("the purge", () -> countRows(west, PartitionTable.LATE_SIGNAL) == 0);
+
+    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
   }
 
   @Test
