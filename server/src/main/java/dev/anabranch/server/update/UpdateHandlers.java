@@ -238,7 +238,9 @@ final class UpdateHandlers {
     RunState run = decision.getRun();
     boolean isRepeatedStart = StartHandler.isStartedBy(run, start.getRequestId());
     if (Updates.hasUpdate(run, getUpdateId(update))
-        && (isRepeatedStart || !StartHandler.terminatesOpenRun(start))) {
+        && (isRepeatedStart
+            || !StartHandler.terminatesOpenRun(start)
+            || Updates.findCompletedUpdate(run, getUpdateId(update)) != null)) {
       PendingUpdate pending = Updates.findPendingUpdate(run, getUpdateId(update));
       if (Runs.isOpen(run) || pending == null || isRepeatedStart) {
         UpdateHandler.renewAdmission(decision, getUpdateId(update));

@@ -120,6 +120,25 @@ class RepeatedUpdateTest {
   }
 
   @Test
+  void terminatingUpdateWithStartReturnsTheResultOfACompletedUpdate() {
+    startChain();
+    var outcome = sendUpdate(update).getOutcome();
+    var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request
+        .addOperationsBuilder()
+        .setStartWorkflow(
+            createStartOfExistingRun().toBuilder()
+                .setWorkflowIdConflictPolicy(
+                    WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING));
+    request.addOperationsBuilder().setUpdateWorkflow(update);
+
+    var response = east.call(WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request.build());
+
+    assertThat(east.listRuns()).hasSize(1);
+    assertThat(response.getResponses(1).getUpdateWorkflow().getOutcome()).isEqualTo(outcome);
+  }
+
+  @Test
   void waitForAStrandedUpdateIsUnavailableUntilItHasItsResult() {
     scenario.getSite("west").startWorker();
     String runId = startChain();
