@@ -73,28 +73,35 @@ public final class LateSignals {
         .getWriteGate()
         .awaitWritable(key.namespaceId())
         .thenCompose(_ -> store.readWorkflow(key))
-        .thenCompose(snapshot -> readClosedRun(store, snapshot))
         .thenCompose(
-            history ->
-                store
-                    .readRows(key, rows -> requireLateSignal(rows, inputId))
-                    .thenCompose(
-                        input ->
-                            store.updateWorkflow(
-                                key,
-                                List.of(inputId),
-                                update -> deliverSignal(update, input, history))))
+            snapshot ->
+                snapshot.state().getRun().hasCloseEvent()
+                    ? deliverToClosedRun(store, key, inputId)
+                    : deliverSignal(store, key, inputId, Optional.empty()))
         .thenApply(runId -> DeliverLateSignalResponse.newBuilder().setRunId(runId).build());
   }
 
-  private static CompletableFuture<Optional<RunHistory>> readClosedRun(
-      WorkflowStore store, WorkflowSnapshot snapshot) {
-    return snapshot.state().getRun().hasCloseEvent()
-        ? store
-            .getHistoryReader()
-            .readRunEvents(snapshot.key(), "", (run, _) -> !Runs.isOpen(run))
-            .thenApply(Optional::of)
-        : CompletableFuture.completedFuture(Optional.empty());
+  /** Reopening a run copies its events, so it reserves memory as a reset does. */
+  private static CompletableFuture<String> deliverToClosedRun(
+      WorkflowStore store, WorkflowKey key, String inputId) {
+    HistoryReader reader = store.getHistoryReader();
+    return reader.runReset(
+        key,
+        "",
+        () ->
+            reader
+                .readRunEvents(key, "", (run, _) -> !Runs.isOpen(run))
+                .thenCompose(history -> deliverSignal(store, key, inputId, Optional.of(history))));
+  }
+
+  private static CompletableFuture<String> deliverSignal(
+      WorkflowStore store, WorkflowKey key, String inputId, Optional<RunHistory> history) {
+    return store
+        .readRows(key, rows -> requireLateSignal(rows, inputId))
+        .thenCompose(
+            input ->
+                store.updateWorkflow(
+                    key, List.of(inputId), update -> deliverSignal(update, input, history)));
   }
 
   private static WorkflowInput requireLateSignal(WorkflowRows rows, String inputId) {

@@ -13,6 +13,7 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.HistoryReader;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.PendingInputs;
@@ -48,6 +49,7 @@ final class Reinjection {
   private @Nullable RunHistory history;
   private @Nullable WorkflowInput cursor;
   private boolean hasRemainingRows;
+  private boolean requiresHistory;
 
   /** A switch that loses this transition adds rows that the pages read so far lack. */
   private TransitionId knownTipId;
@@ -83,11 +85,8 @@ final class Reinjection {
   }
 
   private void processNextPage(CompletableFuture<Void> permit) {
-    WorkflowInput previous = cursor;
     Futures.handleOutcome(
-        permit
-            .thenCompose(_ -> pendingInputs.loadPage(key, previous))
-            .thenCompose(this::submitPage),
+        permit.thenCompose(_ -> requiresHistory ? runPageWithHistory() : runPage()),
         (continues, failure) -> {
           if (failure != null) {
             result.completeExceptionally(failure);
@@ -97,6 +96,25 @@ final class Reinjection {
             result.complete(null);
           }
         });
+  }
+
+  private CompletableFuture<Boolean> runPage() {
+    return pendingInputs.loadPage(key, cursor).thenCompose(this::submitPage);
+  }
+
+  /** Reopening a run copies its events, so it reserves memory as a reset does. */
+  private CompletableFuture<Boolean> runPageWithHistory() {
+    HistoryReader reader = store.getHistoryReader();
+    requiresHistory = false;
+    return reader.runReset(
+        key,
+        "",
+        () ->
+            reader
+                .readRunEvents(key, "")
+                .thenAccept(run -> history = run)
+                .thenCompose(_ -> runPage())
+                .whenComplete((_, _) -> history = null));
   }
 
   private CompletableFuture<Boolean> submitPage(PendingInputs.Page page) {
@@ -155,7 +173,7 @@ final class Reinjection {
       // A switch that loses only these copies also writes their rows again.
       knownTipId = entry.getTree().getWinningTipId();
       if (!deletePresentRows(entry, lookup, absentInputs).isEmpty()) {
-        return decision.thenCompose(this::prepareRepetition);
+        return decision.thenApply(this::prepareRepetition);
       }
     }
     if (page.isLast()) {
@@ -183,12 +201,9 @@ final class Reinjection {
     return absentInputs;
   }
 
-  private CompletableFuture<Boolean> prepareRepetition(boolean requiresHistory) {
-    CompletableFuture<Void> read =
-        requiresHistory
-            ? store.getHistoryReader().readRunEvents(key, "").thenAccept(run -> history = run)
-            : completedFuture(null);
-    return read.thenApply(_ -> true);
+  private boolean prepareRepetition(boolean requiresHistory) {
+    this.requiresHistory = requiresHistory;
+    return true;
   }
 
   /** Returns whether it stopped at an input that needs the current run's events. */

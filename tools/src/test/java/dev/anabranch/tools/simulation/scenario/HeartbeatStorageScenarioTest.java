@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.worker.Commands;
+import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The disk space of an activity's heartbeats. */
+/** The disk space of heartbeats and of other transitions that have no event. */
 final class HeartbeatStorageScenarioTest extends MemoryFixture {
   private static final int DETAIL_BYTES = 100_000;
 
@@ -44,6 +47,32 @@ final class HeartbeatStorageScenarioTest extends MemoryFixture {
     }
     scenario.runFor(Duration.ofMinutes(10));
 
+    assertThat(countStoredBytes()).isLessThan(20L * DETAIL_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A rejected update stays on disk until its run is deleted, and counts towards no limit",
+      withExceptions = AssertionError.class)
+  void rejectedUpdatesAreFreed() {
+    east.startWorker();
+    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("release"));
+
+    for (int index = 0; index < 40; index++) {
+      var update = requests.createUpdate("shipment", Commands.REJECTED_UPDATE_NAME).toBuilder();
+      update
+          .getRequestBuilder()
+          .getInputBuilder()
+          .setArgs(TextPayloads.encodeText("x".repeat(DETAIL_BYTES)));
+      east.getClient().call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update.build());
+    }
+    scenario.runFor(Duration.ofMinutes(10));
+
+    assertThat(countStoredBytes()).isLessThan(20L * DETAIL_BYTES);
+  }
+
+  private long countStoredBytes() {
     long[] storedBytes = {0};
     east.getNodes()
         .getFirst()
@@ -57,6 +86,6 @@ final class HeartbeatStorageScenarioTest extends MemoryFixture {
               storedBytes[0] += value.length;
               return true;
             });
-    assertThat(storedBytes[0]).isLessThan(20L * DETAIL_BYTES);
+    return storedBytes[0];
   }
 }
