@@ -20,12 +20,19 @@ import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Refuses an outcome that is reported by activity ID while a losing branch has a running attempt
- * with that ID and another input. The report can be for either step. One instance scans one branch.
+ * with that generated ID and another input. The report can be for either step. One instance scans
+ * one branch.
  */
 final class ActivityIdConflicts {
+  private static final Pattern COUNTER = Pattern.compile("[1-9]\\d{0,8}");
+  private static final Pattern NAME_BASED_UUID =
+      Pattern.compile(
+          "\\p{XDigit}{8}-\\p{XDigit}{4}-3\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
+
   private final TaskToken token;
   private final long winningInputKey;
   private HistoryEvent lostScheduledEvent = HistoryEvent.getDefaultInstance();
@@ -48,7 +55,9 @@ final class ActivityIdConflicts {
               HistoryTree tree = snapshot.tree();
               PendingActivity activity =
                   Activities.findActivityById(snapshot.state().getRun(), token.getActivityId());
-              if (activity == null || tree.getLosingBranches().isEmpty()) {
+              if (activity == null
+                  || !canBeGenerated(activity)
+                  || tree.getLosingBranches().isEmpty()) {
                 return completedFuture(0L);
               }
               long inputKey = Fingerprints.getInputKey(activity.getAttributes());
@@ -64,6 +73,17 @@ final class ActivityIdConflicts {
           "Activity ID %s also names a step with another input, which a rolled-back branch dispatched and which can run until %s. Report the outcome by task token.",
           token.getActivityId(), Instant.ofEpochMilli(deadlineMillis));
     }
+  }
+
+  /**
+   * The Java SDK generates name-based UUIDs, and the others count activities or events. Any other
+   * ID is the application's name for one step, even if a codec or a timestamp changes its input.
+   */
+  private static boolean canBeGenerated(PendingActivity activity) {
+    String activityId = activity.getAttributes().getActivityId();
+    return COUNTER.matcher(activityId).matches()
+        ? Integer.parseInt(activityId) <= activity.getScheduledEventId()
+        : NAME_BASED_UUID.matcher(activityId).matches();
   }
 
   private static long readLastDeadline(

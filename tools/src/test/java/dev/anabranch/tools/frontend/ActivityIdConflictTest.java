@@ -16,11 +16,12 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Both branches dispatch an activity with the ID "1", and a result is reported by that ID. */
+/** Both branches dispatch an activity with one ID, and a result is reported by that ID. */
 class ActivityIdConflictTest {
   private static final String WORKFLOW_ID = "shipment";
   private static final long LOST_TIMEOUT_SECONDS = 60;
@@ -32,27 +33,23 @@ class ActivityIdConflictTest {
   private final ScenarioClient west = westWorker.getClient();
   private NetworkFault hold;
   private ByteString lostToken;
-
-  @BeforeEach
-  void strandActivity() {
-    eastWorker.getClient().startWorkflow(WORKFLOW_ID);
-    scenario.awaitReplication();
-    hold = scenario.getSite("east").holdReplication();
-    lostToken = startActivity(eastWorker, "order-A", LOST_TIMEOUT_SECONDS);
-  }
+  private String activityId;
 
   @Test
   @ExpectedToFail(
       value = "The site does not know the losing branch",
       withExceptions = AssertionError.class)
   void resultIsRefusedBeforeTheTailHasArrived() {
+    strandActivity("1");
     forkAtWest("order-B");
 
     assertThatThrownBy(this::completeById).isInstanceOf(ApiException.class);
   }
 
-  @Test
-  void resultIsRefusedByIdAndAcceptedByToken() {
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "5", "3d79a8aa-8f1d-360f-accc-a17a4b399325"})
+  void resultIsRefusedByIdAndAcceptedByToken(String generatedId) {
+    strandActivity(generatedId);
     ByteString token = forkAtWest("order-B");
     deliverTail();
 
@@ -64,6 +61,7 @@ class ActivityIdConflictTest {
 
   @Test
   void resultIsAcceptedOnceTheLostAttemptHasTimedOut() {
+    strandActivity("1");
     forkAtWest("order-B");
     deliverTail();
     scenario.runFor(Duration.ofSeconds(LOST_TIMEOUT_SECONDS));
@@ -75,6 +73,7 @@ class ActivityIdConflictTest {
 
   @Test
   void resultIsAcceptedIfTheLostAttemptHasReported() {
+    strandActivity("1");
     eastWorker.completeActivity(lostToken);
     forkAtWest("order-B");
     deliverTail();
@@ -86,12 +85,33 @@ class ActivityIdConflictTest {
 
   @Test
   void resultIsAcceptedIfBothStepsHaveOneInput() {
+    strandActivity("1");
     forkAtWest("order-A");
     deliverTail();
 
     completeById();
 
     assertThat(countResults()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"customs-filing-4711", "4711"})
+  void resultIsAcceptedIfTheApplicationChoseTheId(String businessId) {
+    strandActivity(businessId);
+    forkAtWest("order-A, encrypted with another nonce");
+    deliverTail();
+
+    completeById();
+
+    assertThat(countResults()).isOne();
+  }
+
+  private void strandActivity(String newActivityId) {
+    activityId = newActivityId;
+    eastWorker.getClient().startWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication();
+    hold = scenario.getSite("east").holdReplication();
+    lostToken = startActivity(eastWorker, "order-A", LOST_TIMEOUT_SECONDS);
   }
 
   private ByteString forkAtWest(String input) {
@@ -110,7 +130,7 @@ class ActivityIdConflictTest {
         RespondActivityTaskCompletedByIdRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setWorkflowId(WORKFLOW_ID)
-            .setActivityId("1")
+            .setActivityId(activityId)
             .setResult(TextPayloads.encodeText("receipt"))
             .build());
   }
@@ -121,8 +141,8 @@ class ActivityIdConflictTest {
         .count();
   }
 
-  private static ByteString startActivity(ManualWorker worker, String input, long timeoutSeconds) {
-    var command = ManualWorker.createActivity("1", 0).toBuilder();
+  private ByteString startActivity(ManualWorker worker, String input, long timeoutSeconds) {
+    var command = ManualWorker.createActivity(activityId, 0).toBuilder();
     command
         .getScheduleActivityTaskCommandAttributesBuilder()
         .setInput(TextPayloads.encodeText(input))
