@@ -7,5 +7,5 @@ release returned histories without signals that it had shown.
 
 **Fix:** Under format version 1, `DiskLossDetector` starts the recovery of a partition that was restored or is empty.
 
-**Test:** None in the repository: the bug needs a running 0.1.0, which the simulator does not have. The finder's script, with real
+**Test:** `UpgradeRecoveryTest.wipedSiteServesNoReadUntil…`, in which the network hides the leader's record. The finder's script, with real
 processes of both releases, passes.

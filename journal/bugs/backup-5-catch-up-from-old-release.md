@@ -7,5 +7,5 @@ good, and no failover to it succeeded.
 
 **Fix:** After `UNIMPLEMENTED` it takes the active site's positions from an exchange of watermarks.
 
-**Test:** None in the repository: the bug needs a running 0.1.0, which the simulator does not have. The finder's script, with real
-processes of both releases, passes.
+**Test:** `UpgradeRecoveryTest.wipedSiteCatchesUpFromAnActiveSiteWithoutFences`, in which the network renames the fence's method. The finder's script,
+with real processes of both releases, passes.

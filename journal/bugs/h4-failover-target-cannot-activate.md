@@ -5,6 +5,6 @@
 - **Cause:** the coordinator asked only the source for its lag.
 - **Fix:** it also waits until each partition of the target has recovered, and refuses after the timeout. Automatic failover prefers a
   site that has caught up, and a snapshot whose source has died leaves nothing in the receiver's trees (see the entries for H1 and branches-2).
-- **Test:** `DirectoryCommandTest.gracefulFailoverToASiteThatIsCatchingUpIsRefused`. A namespace that stays unwritable after an automatic
-  failover to the receiver of a dead site's snapshot was not reproduced.
+- **Test:** `DirectoryCommandTest.gracefulFailoverToASiteThatIsCatchingUpIsRefused`. The automatic case was not reproduced:
+  `UnattendedFailoverTest.failoverAvoidsTheReceiverOfADeadSitesSnapshot` passes without a further change.
 - **Cost:** one more round trip before a graceful failover.

@@ -6,6 +6,6 @@
 - **Fix:** a failover first reads the directory, directly or else through another site's metadata leader, and is sent on the route
   that answered. It never takes two routes at once, because the delayed copy could follow a later command.
 - **Second attempt:** an independent tester (a model) noted that a leader slower than the 2 s of that read could get no failover at all. If no
-  route answers, the command now goes directly, as before. That has no test: a link that slow also fails the search for the leader.
+  route answers, the command now goes directly, as before. `StaleDirectoryTest.commandReachesALeaderThatIsSlowerThanAProbe` tests that with a stub router.
 - **Test:** `DirectoryCommandTest.forcedFailoverIsRelayedAroundACutLinkToTheGlobalLeader`.
 - **Cost:** one more round trip before every failover, and 2 s before a relayed one.

@@ -5,7 +5,8 @@
   without history that two sites stored.
 - **Fix:** an upgraded site asks a 0.1.0 site for its watermarks instead, and waits for those entries. An upgraded global leader gives a 0.1.0 site its version
   only when each partition there has what a second site has.
-- **Test:** `UpgradeHistoryCasesTest.failoverToASiteWithoutFencesWaitsUntilItHasTheConfirmedHistory`, for the leader. The simulator's sites all answer fences.
+- **Test:** `UpgradeHistoryCasesTest.failoverToASiteWithoutFencesWaitsUntilItHasTheConfirmedHistory`, and
+  `UpgradeRecoveryTest.activationWaitsForTheEntriesOfASiteWithoutFences`. Neither has run against a real 0.1.0.
 - **Cost:** those failovers wait while replication to the target is cut.
 
 ## No fix

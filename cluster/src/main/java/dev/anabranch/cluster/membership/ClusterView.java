@@ -184,12 +184,16 @@ final class ClusterView implements Topology {
     return List.copyOf(candidates);
   }
 
-  /** Includes the configured nodes, which are the members again after a site is founded anew. */
+  /**
+   * Includes the configured nodes and the global voters, which are the members after a site is
+   * founded anew.
+   */
   List<NodeId> getKnownAndConfiguredNodes(String site) {
     Set<NodeId> nodes = new TreeSet<>(getNodes(site));
     options
         .getConfiguredMembers(site)
         .forEach(member -> nodes.add(new NodeId(site, member.getName())));
+    getGlobalVoters().stream().filter(voter -> voter.site().equals(site)).forEach(nodes::add);
     return List.copyOf(nodes);
   }
 

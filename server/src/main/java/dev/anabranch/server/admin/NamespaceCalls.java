@@ -169,7 +169,12 @@ final class NamespaceCalls {
 
   private CompletableFuture<DeleteNamespaceResponse> deleteNamespace(
       DeleteNamespaceRequest request, CallContext context) {
-    return resolveNamespace(request.getNamespace(), request.getNamespaceId())
+    // In a stale directory, the name can belong to a namespace that is already deleted.
+    CompletableFuture<NamespaceRecord> target =
+        request.getNamespace().isEmpty()
+            ? resolveNamespace("", request.getNamespaceId())
+            : operations.readLatestNamespace(request.getNamespace(), context);
+    return target
         .thenCompose(namespace -> operations.deleteNamespace(namespace, context))
         .thenApply(
             deleted ->

@@ -20,7 +20,9 @@ import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Registers and retires sites, and renews their versions, on the global leader. */
 final class SiteEditor {
@@ -210,7 +212,11 @@ final class SiteEditor {
   private NamespaceRecord.Builder setRetired(
       NamespaceRecord namespace, String changedSite, boolean retired) {
     NamespaceRecord.Builder updated = namespace.toBuilder().clearSites().clearRetiredSites();
-    for (String site : deploymentSites) {
+    // This node's configuration can predate a site of the namespace.
+    Set<String> sites = new LinkedHashSet<>(deploymentSites);
+    sites.addAll(namespace.getSitesList());
+    sites.addAll(namespace.getRetiredSitesList());
+    for (String site : sites) {
       boolean isChanged = site.equals(changedSite);
       if (isChanged ? retired : namespace.getRetiredSitesList().contains(site)) {
         updated.addRetiredSites(site);

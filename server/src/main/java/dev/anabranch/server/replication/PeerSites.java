@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.retention.AcknowledgementState;
 import java.time.Duration;
@@ -106,7 +107,7 @@ final class PeerSites {
             .orElse(AcknowledgementState.ALL_SITES);
     // To an isolated site all others seem to have fallen behind, while they fail over without id.
     return acknowledgementState == AcknowledgementState.EXCEPT_TRIMMED_SITES
-            && !isStoredAtSecondSite(namespaceId, id)
+            && !isStoredAtMajority(namespaceId, id)
         ? AcknowledgementState.PENDING
         : acknowledgementState;
   }
@@ -129,17 +130,22 @@ final class PeerSites {
     peersBySite.values().forEach(PeerSite::close);
   }
 
-  private boolean isStoredAtSecondSite(String namespaceId, TransitionId id) {
+  private boolean isStoredAtMajority(String namespaceId, TransitionId id) {
     OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
     if (log == null || !session.isStoredAt(namespaceId, session.getLocalSite())) {
       return false;
     }
-    List<PeerSite> peers = listPeers(namespaceId);
-    return peers.isEmpty()
-        || peers.stream()
-            .anyMatch(
-                peer ->
-                    peer.getShipper(log).getAcknowledged().getSequence() >= id.getOriginSequence());
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null
+        && SiteQuorums.isConfirmationQuorum(
+            namespace,
+            site -> {
+              PeerSite peer = peersBySite.get(site);
+              return site.equals(session.getLocalSite())
+                  || (peer != null
+                      && peer.getShipper(log).getAcknowledged().getSequence()
+                          >= id.getOriginSequence());
+            });
   }
 
   private void handleProgress(OriginLog log) {

@@ -56,4 +56,17 @@ final class RemoteSiteReplacementTest {
                     "west has the workflow", west.getClient()::listRuns, runs -> !runs.isEmpty()))
         .hasSize(1);
   }
+
+  @Test
+  void sitesLearnTheNodesOfARebuiltSiteThatTheirConfigurationLacks() {
+    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT);
+    SimulatedSite west = scenario.getSite("west");
+    scenario.getSite("east").getClient().startWorkflow("shipment");
+    scenario.runFor(Duration.ofSeconds(10));
+
+    west.rebuildWithNewNodeNames();
+    scenario.runFor(Duration.ofMinutes(2));
+
+    assertThat(west.getClient().listRuns()).hasSize(1);
+  }
 }

@@ -19,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,51 @@ public final class VirtualNetwork {
             routes,
             (frame, rule) -> {
               scheduler.schedule(delay, () -> applyRules(frame, rule.index + 1));
+              return true;
+            }));
+  }
+
+  /**
+   * Passes the frames between each pair of matching sites through one queue of {@code
+   * bytesPerSecond}.
+   */
+  public NetworkFault limitBandwidth(Predicate<Route> routes, long bytesPerSecond) {
+    Map<List<String>, Long> idleNanosBySites = new HashMap<>();
+    return addRule(
+        new Rule(
+            routes,
+            (frame, rule) -> {
+              long nowNanos = scheduler.getNowNanos();
+              long durationNanos =
+                  frame.content == null
+                      ? 0
+                      : frame.content.size() * 1_000_000_000L / bytesPerSecond;
+              List<String> sites =
+                  List.of(frame.link.route.source().site(), frame.link.route.target().site());
+              long endNanos =
+                  Math.max(nowNanos, idleNanosBySites.getOrDefault(sites, 0L)) + durationNanos;
+              idleNanosBySites.put(sites, endNanos);
+              scheduler.scheduleNanos(endNanos - nowNanos, () -> applyRules(frame, rule.index + 1));
+              return true;
+            }));
+  }
+
+  /** Silently drops the frames on the matching routes whose content passes {@code condition}. */
+  public NetworkFault dropMatchingFrames(Predicate<Route> routes, Predicate<ByteString> condition) {
+    return addRule(
+        new Rule(routes, (frame, rule) -> frame.content != null && condition.test(frame.content)));
+  }
+
+  /** Replaces the content of each frame on the matching routes. */
+  public NetworkFault rewriteFrames(Predicate<Route> routes, UnaryOperator<ByteString> rewriter) {
+    return addRule(
+        new Rule(
+            routes,
+            (frame, rule) -> {
+              applyRules(
+                  new Frame(
+                      frame.link, frame.content == null ? null : rewriter.apply(frame.content)),
+                  rule.index + 1);
               return true;
             }));
   }

@@ -7,7 +7,6 @@ import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.Membership;
-import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
@@ -232,9 +231,9 @@ class DirectoryCommandTest extends ThreeSiteFixture {
     // The logs arrive without lag, but the recovery gets no answer.
     scenario
         .getNetwork()
-        .cutRoutes(
-            Route.matchBothWays(activeSite.getName(), followerSite.getName())
-                .and(Route.matchClass(TrafficClass.CONTROL)));
+        .dropMatchingFrames(
+            Route.matchBothWays(activeSite.getName(), followerSite.getName()),
+            frame -> frame.substring(1).startsWith(UpgradeRecoveryTest.FENCE_METHOD_ID));
     followerSite.cutPower();
     followerSite.startNodes();
     scenario.runFor(SETTLING_TIME);

@@ -1,0 +1,101 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.admin.LagWindow;
+import dev.anabranch.protocol.namespace.DirectoryCommand;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.namespace.DirectoryCache;
+import dev.anabranch.server.namespace.DirectoryClient;
+import dev.anabranch.server.namespace.DirectorySnapshot;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A command or a report at a site whose directory is late or incomplete. */
+class StaleDirectoryTest extends ThreeSiteFixture {
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
+
+  @Test
+  void deletionByNameAppliesToTheLatestNamespaceOfThatName() {
+    scenario.runFor(SETTLING_TIME);
+    scenario.createNamespace("freight", "east", SettingsUpdate.getDefaultInstance());
+    scenario.runFor(SETTLING_TIME);
+    NetworkFault isolation = west.isolate();
+    scenario.runFor(SETTLING_TIME);
+    deleteFreight(east);
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getCreateNamespaceMethod(),
+            CreateNamespaceRequest.newBuilder().setNamespace("freight").build());
+
+    scenario.getScheduler().schedule(Duration.ofSeconds(1), isolation::heal);
+    deleteFreight(west);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(
+            catchApiException(scenario.createClient("east", "freight")::describeNamespace)
+                .getCode())
+        .isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  void commandReachesALeaderThatIsSlowerThanAProbe() {
+    EventLoop loop = east.getNodes().getFirst().getProcess().getControlLoop();
+    Duration leaderLatency = Duration.ofSeconds(3);
+    GroupRouter router =
+        Reflection.newProxy(
+            GroupRouter.class,
+            (_, _, arguments) ->
+                ((Duration) arguments[arguments.length - 1]).compareTo(leaderLatency) < 0
+                    ? CompletableFuture.failedFuture(
+                        new ApiException(Code.DEADLINE_EXCEEDED, "The leader is slow."))
+                    : CompletableFuture.completedFuture(
+                        DirectoryDelta.newBuilder().setRevision(7).build()));
+    DirectoryClient client = new DirectoryClient(loop, router, new DirectoryCache(loop), "east");
+
+    CompletableFuture<DirectorySnapshot> result =
+        client.executeOrRelayCommand(DirectoryCommand.newBuilder(), () -> SETTLING_TIME);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(result).isCompletedWithValueMatching(directory -> directory.getRevision() == 7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A window whose tail had arrived is reported as lost once its source loses its disks",
+      withExceptions = AssertionError.class)
+  void windowWhoseTailHasArrivedIsNotReportedAsLost() {
+    startReplicated(AWAIT_RELEASE);
+    central.getClient().failOverByForce();
+    scenario.runFor(SETTLING_TIME);
+
+    east.killNodes();
+    east.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    east.startNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(central.getClient().describeNamespace().getWindowsList())
+        .noneMatch(LagWindow::getLost);
+  }
+
+  private static void deleteFreight(SimulatedSite site) {
+    site.getClient()
+        .call(
+            OperatorServiceGrpc.getDeleteNamespaceMethod(),
+            DeleteNamespaceRequest.newBuilder().setNamespace("freight").build());
+  }
+}
