@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.wal;
 
+import com.google.common.primitives.Longs;
 import dev.anabranch.cluster.storage.Checksums;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;
@@ -43,13 +44,14 @@ final class EndPositionFile implements Closeable {
     try (DiskFile file = disk.openFile(PATH)) {
       file.read(0, content);
     }
-    return content.getInt(Long.BYTES) == computeChecksum(content) ? content.getLong(0) : 0;
+    long position = content.getLong(0);
+    return content.getInt(Long.BYTES) == computeChecksum(position) ? position : 0;
   }
 
   /** Call it once the records before {@code endPosition} are durable. */
   void writePosition(long endPosition) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(BYTES).putLong(endPosition);
-    output.write(0, content.putInt(computeChecksum(content)).flip());
+    output.write(0, content.putInt(computeChecksum(endPosition)).flip());
     output.sync();
   }
 
@@ -58,7 +60,7 @@ final class EndPositionFile implements Closeable {
     output.close();
   }
 
-  private static int computeChecksum(ByteBuffer content) {
-    return Checksums.computeCrc32c(content.array(), 0, Long.BYTES);
+  private static int computeChecksum(long position) {
+    return Checksums.computeCrc32c(Longs.toByteArray(position), 0, Long.BYTES);
   }
 }
