@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -211,8 +213,11 @@ final class RendezvousQueue {
     CompletableFuture<Boolean> hasPollers = CompletableFuture.completedFuture(false);
     Topology topology = context.topology();
     List<NodeId> liveNodes = topology.getLiveNodes();
-    // A node that is draining, or wrongly suspected, is not live and can still hold polls.
-    for (NodeId node : topology.getNodes(topology.getLocalNode().site())) {
+    // A node that is draining, or wrongly suspected, is not live and can still hold polls. So can
+    // a removed node, which is live but no member.
+    Set<NodeId> nodes = new TreeSet<>(topology.getNodes(topology.getLocalNode().site()));
+    nodes.addAll(liveNodes);
+    for (NodeId node : nodes) {
       CompletableFuture<Boolean> nodeHasPollers =
           context
               .transport()

@@ -17,7 +17,9 @@ import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.SimulatedWorker;
 import dev.anabranch.tools.simulation.worker.Step;
+import dev.anabranch.tools.simulation.worker.WorkerOptions;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +81,28 @@ final class SiteResizeTest {
     waitUntilSettled(
         status -> status.getNodesList().stream().allMatch(node -> node.getReplicaCount() >= 6));
     finishWorkload();
+  }
+
+  @Test
+  void aWorkerThatStaysOnARemovedNodeGetsWaitingTasks() {
+    scenario = Scenario.start(ONE_SITE.withNodesPerSite(4));
+    east = scenario.getSite("east");
+    SimulatedNode removed = east.getNodes().getFirst();
+    changeNode(NodeServiceGrpc.getRemoveNodeMethod(), removed);
+    waitUntilSettled(status -> countNodes(status, MemberState.MEMBER_STATE_REMOVED) == 1);
+    SimulatedWorker.start(
+        scenario.getContext("default"), WorkerOptions.JAVA, "worker", removed.getDirectAddress());
+
+    // A restart makes the rendezvous node forget the idle polls.
+    for (SimulatedNode node : east.getNodes().subList(1, 4)) {
+      node.getMachine().killProcess();
+      node.start();
+      scenario.waitUntil("the restarted node is ready", node::isReady);
+    }
+    east.getClient().getChannel().moveToSite(east.getNodes().getLast().getDirectAddress());
+    east.getClient().startWorkflow("shipment", Step.runActivity());
+
+    east.getClient().awaitResult("shipment");
   }
 
   @Test
