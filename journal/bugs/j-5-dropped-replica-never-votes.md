@@ -6,4 +6,4 @@
 - **Cause.** A dropped replica ignored every message but a current append, so that it could not elect an outdated member.
 - **Fix.** It answers as a replica that was created empty, which cannot elect one either. It keeps that mark until a leader admits it again.
 - **Tests.** `MemberChangeTest`: `electsLeaderWithMemberOnCopyFromWhileItWasRemoved` and `addsDroppedReplicaThatHasAHigherTerm`.
-- **Cost.** None.
+- **Cost.** The leader that adds a replica with a higher term steps down once.

@@ -15,7 +15,9 @@ import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that leads no partition is paused while the start of an attempt is on its way to it. */
 class PausedNodeDispatchTest {
@@ -37,6 +39,28 @@ class PausedNodeDispatchTest {
     completeRetryAndResume(follower);
 
     assertThat(scenario.getScheduler().awaitResult(poll).getTaskToken()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A task that was started for a poll of a paused node waits for its own timeout",
+      withExceptions = AssertionError.class)
+  void anotherWorkerGetsTheTaskOfAPausedNodeBeforeItsTimeout() {
+    SimulatedNode follower = connectWorkers();
+    Command.Builder activity = createActivity();
+    activity
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setStartToCloseTimeout(Durations.fromSeconds(30));
+    worker.scheduleActivities(WORKFLOW_ID, List.of(activity.build()));
+    scenario.runFor(Duration.ofMillis(100));
+    scenario.runAfterNextCommit(follower.getMachine()::pauseProcess);
+    var pausedPoll = pausedWorker.startActivityPoll();
+    scenario.runFor(Duration.ofMillis(100));
+
+    var poll = worker.startActivityPoll();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(List.of(pausedPoll, poll)).anyMatch(CompletableFuture::isDone);
   }
 
   @Test

@@ -139,6 +139,24 @@ final class AwaitedNodeTest {
     assertThat(east.getClient().describeNamespace().getWritablePartitionCount()).isPositive();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Nothing creates a partition again whose replicas are all lost in a site that lives on",
+      withExceptions = AssertionError.class)
+  void createsPartitionAgainWhoseOnlyReplicaWasGivenUp() {
+    startScenario(
+        ScenarioOptions.DEFAULT.withPartitionCount(3).withConfigValue("replicas", 1));
+    SimulatedSite west = scenario.getSite("west");
+    SimulatedNode lostNode = west.getNodes().getLast();
+
+    lostNode.getMachine().killProcess();
+    lostNode.getMachine().getDisk().wipe();
+    lostNode.startAcceptingDataLoss();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(west.getClient().describeNamespace().getUnavailablePartitionsList()).isEmpty();
+  }
+
   /** Returns the node of {@code site} that stays down. */
   private SimulatedNode restartAllNodesButOne(String site) {
     SimulatedNode lostNode = scenario.getSite(site).getNodes().getLast();
