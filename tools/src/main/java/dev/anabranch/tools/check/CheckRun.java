@@ -110,6 +110,7 @@ public final class CheckRun {
     try (WriteProbe probe = workload.startWriteProbe()) {
       action.run();
       addMeasurement(name + ": longest write", probe.stopAndSummarize().maxMillis(), "ms");
+      addMeasurement(name + ": longest gap between writes", probe.getMaxGapMillis(), "ms");
     }
   }
 

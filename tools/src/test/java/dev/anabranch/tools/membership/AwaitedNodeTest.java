@@ -141,11 +141,11 @@ final class AwaitedNodeTest {
 
   @Test
   @ExpectedToFail(
-      value = "Nothing creates a partition again whose replicas are all lost in a site that lives on",
+      value =
+          "Nothing creates a partition again whose replicas are all lost in a site that lives on",
       withExceptions = AssertionError.class)
   void createsPartitionAgainWhoseOnlyReplicaWasGivenUp() {
-    startScenario(
-        ScenarioOptions.DEFAULT.withPartitionCount(3).withConfigValue("replicas", 1));
+    startScenario(ScenarioOptions.DEFAULT.withPartitionCount(3).withConfigValue("replicas", 1));
     SimulatedSite west = scenario.getSite("west");
     SimulatedNode lostNode = west.getNodes().getLast();
 

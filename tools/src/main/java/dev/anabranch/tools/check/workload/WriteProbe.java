@@ -11,6 +11,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 
@@ -29,6 +31,12 @@ public final class WriteProbe implements AutoCloseable {
   private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
   private final Histogram latencyMicros = new SynchronizedHistogram(3);
   private final AtomicLong writeCount = new AtomicLong();
+  private final long probeStartNanos = System.nanoTime();
+
+  /** For each workflow, the time from the probe's start to its latest acknowledgement. */
+  private final AtomicLongArray acknowledgementNanos = new AtomicLongArray(WORKFLOW_COUNT);
+
+  private final LongAccumulator maxGapNanos = new LongAccumulator(Math::max, 0);
 
   /** No worker polls the probe's task queue. Its workflows time out after ten minutes. */
   WriteProbe(SiteConnections connections, String namespace) {
@@ -45,6 +53,15 @@ public final class WriteProbe implements AutoCloseable {
     return LatencySummary.summarizeMicros(latencyMicros);
   }
 
+  /**
+   * Returns the longest time in which one workflow acknowledged no write. Under overload, one write
+   * can miss the deadline of every attempt while others succeed. Call it after {@link
+   * #stopAndSummarize}.
+   */
+  public double getMaxGapMillis() {
+    return maxGapNanos.get() / 1e6;
+  }
+
   @Override
   public void close() {
     scheduler.close();
@@ -53,7 +70,8 @@ public final class WriteProbe implements AutoCloseable {
 
   private void sendWrite() {
     long index = writeCount.getAndIncrement();
-    String workflowId = requests.taskQueue() + "-" + index % WORKFLOW_COUNT;
+    int workflowIndex = (int) (index % WORKFLOW_COUNT);
+    String workflowId = requests.taskQueue() + "-" + workflowIndex;
     var request =
         requests
             .createSignalWithStart(workflowId, "probe-" + index, new Parameters(0, 0, -1))
@@ -68,8 +86,13 @@ public final class WriteProbe implements AutoCloseable {
                   .getWorkflowService()
                   .withDeadlineAfter(ATTEMPT_TIMEOUT)
                   .signalWithStartWorkflowExecution(request));
+      long nowNanos = System.nanoTime() - probeStartNanos;
+      maxGapNanos.accumulate(
+          nowNanos - acknowledgementNanos.getAndAccumulate(workflowIndex, nowNanos, Math::max));
     } catch (StatusRuntimeException _) {
       // The retries lasted a minute, which the recorded latency shows.
+      maxGapNanos.accumulate(
+          System.nanoTime() - probeStartNanos - acknowledgementNanos.get(workflowIndex));
     }
     latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
   }
