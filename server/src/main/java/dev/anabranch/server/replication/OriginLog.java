@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class OriginLog {
   private Watermark commonPosition;
   private long sampledSequence;
   private long sampleNanos;
-  private long appendNanos;
+  private OptionalLong lastSealNanos = OptionalLong.empty();
   private @Nullable IdleHeartbeat idleHeartbeat;
 
   OriginLog(
@@ -70,7 +71,7 @@ final class OriginLog {
     this.staged = end;
     this.committed = end;
     this.commonPosition = end;
-    this.appendNanos = session.getMonotonicNanos();
+
     this.commitListener = commitListener;
     this.changeListener = changeListener;
   }
@@ -101,9 +102,11 @@ final class OriginLog {
     return committed;
   }
 
-  /** Returns the time since the last entry was staged, or else since the session began. */
-  Duration getIdleTime() {
-    return Duration.ofNanos(session.getMonotonicNanos() - appendNanos);
+  /** Returns the time since the last entry was staged, or else since {@code startNanos}. */
+  Duration getIdleTime(long startNanos) {
+    return unsealedEntries.isEmpty()
+        ? Duration.ofNanos(session.getMonotonicNanos() - lastSealNanos.orElse(startNanos))
+        : Duration.ZERO;
   }
 
   /** Returns the time for a new entry. It does not follow the wall clock backwards. */
@@ -297,7 +300,6 @@ final class OriginLog {
       session.leader().beforeProposal(this::sealSegment);
     }
     unsealedEntries.add(new UnsealedEntry(entry, reference));
-    appendNanos = session.getMonotonicNanos();
     staged =
         staged.toBuilder()
             .setSequence(staged.getSequence() + 1)
@@ -322,6 +324,7 @@ final class OriginLog {
     if (unsealedEntries.isEmpty()) {
       return;
     }
+    lastSealNanos = OptionalLong.of(session.getMonotonicNanos());
     boolean storesTransitions = isAnySiteLagging();
     LogSegment.Builder shipped = LogSegment.newBuilder().setEnd(staged);
     LogSegment.Builder stored = LogSegment.newBuilder().setEnd(staged);

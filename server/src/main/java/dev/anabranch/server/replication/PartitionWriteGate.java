@@ -51,6 +51,7 @@ final class PartitionWriteGate implements WriteGate {
   private final GarbageCollectionWatermarks gcWatermarks;
   private final Activator activator;
   private final ConditionWaiters waiters;
+  private final long startNanos;
   private final List<Consumer<String>> writableListeners = new ArrayList<>();
   private final Set<String> activatingNamespaceIds = new HashSet<>();
 
@@ -71,6 +72,7 @@ final class PartitionWriteGate implements WriteGate {
     this.gcWatermarks = new OriginLogGcWatermarks(logs);
     this.activator = activator;
     this.waiters = new ConditionWaiters(session);
+    this.startNanos = session.getMonotonicNanos();
   }
 
   @Override
@@ -290,8 +292,8 @@ final class PartitionWriteGate implements WriteGate {
     waiters.close();
   }
 
-  private static boolean isArriving(@Nullable OriginLog log) {
-    return log != null && log.getIdleTime().compareTo(TAIL_IDLE_TIMEOUT) < 0;
+  private boolean isArriving(@Nullable OriginLog log) {
+    return log != null && log.getIdleTime(startNanos).compareTo(TAIL_IDLE_TIMEOUT) < 0;
   }
 
   private void finishActivation(NamespaceRecord namespace) {
