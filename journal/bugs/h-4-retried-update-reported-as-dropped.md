@@ -13,3 +13,7 @@ either request, the update ID alone decides.
 
 **Cost:** A report seeks once for each chain of the workflow ID that has an update, for each dropped update. An equal update that a client
 sends to a later chain on purpose counts as the retry. The counter of dropped inputs does not go down.
+
+**Regression (k-2):** The first version also took the re-injected copy of an equal update of another chain for a retry, which hid a dropped
+update (found by an independent tester, a model). The retry must have been first accepted under a later version:
+`RepeatedUpdateTest.reinjectedUpdateIsNoRetryOfAnEqualUpdateOfTheNextChain`.

@@ -52,26 +52,40 @@ public final class RetriedUpdates {
       if (last != null
           && last.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED
           && last.getTransitionId().getFailoverVersion() > originId.getFailoverVersion()
-          && (request == null || mayContainRequest(rows, last, request))) {
+          && isRetry(rows, last, updateId, originId, request)) {
         return true;
       }
     }
     return false;
   }
 
-  private static boolean mayContainRequest(
-      WorkflowRows rows, InputOccurrence occurrence, Request expected) {
+  /** The copy of another update of the same version is no retry. */
+  private static boolean isRetry(
+      WorkflowRows rows,
+      InputOccurrence occurrence,
+      String updateId,
+      TransitionId originId,
+      @Nullable Request expected) {
     Transition transition = rows.findTransition(occurrence.getTransitionId());
-    return transition == null
-        || Transitions.getInputs(transition).stream()
-            .map(input -> Updates.findRequest(input.getEvent()))
-            .anyMatch(request -> request != null && isSameUpdate(request, expected));
+    if (transition == null) {
+      return !occurrence.getReinjected();
+    }
+    return Transitions.getInputs(transition).stream()
+        .filter(
+            input ->
+                input.getReceipt().getOriginId().getFailoverVersion()
+                    > originId.getFailoverVersion())
+        .map(input -> Updates.findRequest(input.getEvent()))
+        .anyMatch(
+            request ->
+                request != null
+                    && request.getMeta().getUpdateId().equals(updateId)
+                    && (expected == null || hasSameInput(request, expected)));
   }
 
   /** Headers are ignored, because each attempt can carry its own trace context. */
-  private static boolean isSameUpdate(Request first, Request second) {
-    return first.getMeta().getUpdateId().equals(second.getMeta().getUpdateId())
-        && first.getInput().getName().equals(second.getInput().getName())
+  private static boolean hasSameInput(Request first, Request second) {
+    return first.getInput().getName().equals(second.getInput().getName())
         && first.getInput().getArgs().equals(second.getInput().getArgs());
   }
 }

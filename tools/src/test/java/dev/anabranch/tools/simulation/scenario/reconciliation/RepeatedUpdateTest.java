@@ -10,6 +10,7 @@ import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -126,6 +127,31 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
                 .addResetReapplyExcludeTypes(RESET_REAPPLY_EXCLUDE_TYPE_UPDATE)
                 .addResetReapplyExcludeTypes(RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL)
                 .build());
+  }
+
+  @Test
+  void reinjectedUpdateIsNoRetryOfAnEqualUpdateOfTheNextChain() {
+    startReplicatedWithWorker(AWAIT_RELEASE);
+    east.holdReplication();
+    sendUpdate(east);
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(STEPS)))
+                .toBuilder()
+                .setWorkflowIdConflictPolicy(
+                    WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING)
+                .build());
+    sendUpdate(east);
+    central.getClient().failOverByForce();
+    central.startWorker();
+    sendSignal(central, "fork");
+    finishScenario();
+
+    assertThat(listInputOutcomes(west))
+        .containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED, InputOutcome.INPUT_OUTCOME_DROPPED);
   }
 
   private UpdateWorkflowExecutionResponse sendUpdate(SimulatedSite site) {
