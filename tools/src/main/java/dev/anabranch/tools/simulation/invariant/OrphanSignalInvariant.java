@@ -3,12 +3,9 @@ package dev.anabranch.tools.simulation.invariant;
 import static com.google.common.base.Verify.verify;
 
 import dev.anabranch.engine.state.RollbackTermination;
-import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
-import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
@@ -25,16 +22,11 @@ import java.util.Set;
  * signal of a client.
  */
 final class OrphanSignalInvariant implements Invariant {
-  private final Set<String> terminatedStartIds = new HashSet<>();
+  private final TerminatedOrphans orphans = new TerminatedOrphans();
 
   @Override
   public void observeTransition(StoredTransition transition) {
-    for (TransitionRecord record : transition.getRecords()) {
-      WorkflowMessage message = record.getMessageEnqueued();
-      if (message.getChildModeCommand().getMode() == ChildMode.CHILD_MODE_TERMINATED) {
-        terminatedStartIds.add(message.getChildMessageId());
-      }
-    }
+    orphans.addCommands(transition);
   }
 
   @Override
@@ -50,9 +42,11 @@ final class OrphanSignalInvariant implements Invariant {
       List<TransitionRecord> records = transition.getRecords();
       for (int index = 0; index < records.size(); index++) {
         if (records.get(index).hasRunStarted()) {
-          currentStartId = getStartId(records.get(index).getRunStarted());
+          currentStartId = TerminatedOrphans.getStartId(records.get(index).getRunStarted());
         }
-        if (RollbackTermination.ORPHAN.matchesEvent(records.get(index).getEvent())) {
+        // A chain of format version 1 gets no command, and nothing takes its signals back.
+        if (RollbackTermination.ORPHAN.matchesEvent(records.get(index).getEvent())
+            && orphans.containsChain(currentStartId)) {
           orphanIds.add(currentStartId);
         }
         InputReceipt receipt = records.get(index).getInput();
@@ -62,7 +56,7 @@ final class OrphanSignalInvariant implements Invariant {
           verify(
               receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE
                   && orphanId.equals(recipientsByInputId.remove(receipt.getInputId()))
-                  && terminatedStartIds.contains(orphanId)
+                  && orphans.containsChain(orphanId)
                   && (previous == null || previous.closesRun()),
               "%s takes %s back from %s, which is no terminated orphan that has received it",
               transition,
@@ -83,9 +77,5 @@ final class OrphanSignalInvariant implements Invariant {
                   tree.getWorkflowId(),
                   inputId));
     }
-  }
-
-  private static String getStartId(RunStarted run) {
-    return run.getParentMessageId().isEmpty() ? run.getRequestId() : run.getParentMessageId();
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.SenderRelation;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.client.TextPayloads;
@@ -12,19 +13,24 @@ import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * On any branch, a run ID starts once and an input is delivered once, unless a reset repeats it. An
- * acknowledged start or update is committed.
+ * On any branch, a run ID starts once and an input is delivered once, unless a reset repeats it or
+ * a child replaces its recipient. An acknowledged start or update is committed.
  */
 final class SingleEffectInvariant implements Invariant {
   private final Set<String> committedRunIds = new HashSet<>();
   private final Set<String> completedUpdateIds = new HashSet<>();
+  private final TerminatedOrphans orphans = new TerminatedOrphans();
 
   @Override
   public void observeTransition(StoredTransition transition) {
+    orphans.addCommands(transition);
     for (RunEvent event : transition.getEvents()) {
       committedRunIds.add(event.getRunId());
       completedUpdateIds.add(
@@ -60,28 +66,42 @@ final class SingleEffectInvariant implements Invariant {
   public void checkFinalState(FinalState state) {
     for (WorkflowTree tree : state.trees()) {
       Set<String> runIds = new HashSet<>();
-      Set<String> inputIds = new HashSet<>();
+      Map<String, String> recipientsByInputId = new HashMap<>();
+      String startId = "";
       for (StoredTransition transition : tree.getWinningTip().getBranch()) {
         if (transition.isReset()) {
-          inputIds.clear();
+          recipientsByInputId.clear();
         }
         for (TransitionRecord record : transition.getRecords()) {
           String runId = record.getRunStarted().getRunId();
           verify(runId.isEmpty() || runIds.add(runId), "%s starts run %s again", transition, runId);
+          if (record.hasRunStarted()) {
+            startId = TerminatedOrphans.getStartId(record.getRunStarted());
+          }
           InputReceipt input = record.getInput();
           if (!input.getOrphanStartId().isEmpty()) {
             // The termination of an orphan marks the signal as undelivered.
-            inputIds.remove(input.getInputId());
+            recipientsByInputId.remove(input.getInputId());
           }
           verify(
               !record.hasInput()
                   || input.getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED
-                  || inputIds.add(input.getInputId()),
+                  || isFirstDelivery(
+                      input, recipientsByInputId.put(input.getInputId(), startId), startId),
               "%s delivers the input %s again",
               transition,
               input.getInputId());
         }
       }
     }
+  }
+
+  /** The signal of a parent that went to an orphan is sent again to the child that replaces it. */
+  private boolean isFirstDelivery(
+      InputReceipt input, @Nullable String earlierStartId, String startId) {
+    return earlierStartId == null
+        || (input.getSenderRelation() == SenderRelation.SENDER_RELATION_PARENT_OR_CHILD
+            && orphans.containsChain(earlierStartId)
+            && !earlierStartId.equals(startId));
   }
 }
