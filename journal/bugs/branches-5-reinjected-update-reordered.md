@@ -17,5 +17,10 @@ do the inputs behind it. The update gets a workflow task of its own, as it had o
 
 **Cost:** One workflow task for each such signal. Without a worker, the reports show the signal as `pending`.
 
+**Regression (k-3):** An independent tester (a model) showed that the pass which followed the update's task raced the worker, so that the run
+could close first and the signal became late. The completion of that task now first buffers the held inputs, which blocks a close as for
+any signal. `ReinjectionOrderTest.runDoesNotCloseWithoutTheSignalsThatWaitForItsUpdates` shows it. That costs a further commit, and a refused
+close gives the next task both the update and the signal.
+
 **Exception:** A signal that reopens a run arrives in one task with the updates that had found the run closed. A task without the
 signal would close the run again.

@@ -57,22 +57,6 @@ public final class ReinjectionHandler {
   }
 
   /**
-   * Returns whether {@code input} must stay pending until a worker has accepted or rejected the
-   * updates that were re-injected before it. A workflow task delivers its updates after its events.
-   */
-  public static boolean awaitsUpdates(WorkflowState state, WorkflowInput input) {
-    HistoryEvent event = input.getEvent();
-    return hasUndecidedUpdate(state)
-        && (event.hasWorkflowExecutionSignaledEventAttributes()
-            || event.hasWorkflowExecutionCancelRequestedEventAttributes());
-  }
-
-  /** Returns whether the open run has a re-injected update that awaits a worker. */
-  public static boolean hasUndecidedUpdate(WorkflowState state) {
-    return Runs.isOpen(state.getRun()) && Updates.hasReinjectedUpdate(state.getRun());
-  }
-
-  /**
    * Returns whether {@code occurrence}, the last on the winning branch, accounts for {@code input}.
    * The retry of a cancel that found its run closed does not replace an attempt that had an effect.
    */

@@ -21,7 +21,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityControlHandler;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.child.Suspensions;
-import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
@@ -212,7 +212,7 @@ final class RandomSteps {
 
   private boolean awaitsUpdates(WorkflowInput input) {
     return !branch.getInputIds().contains(input.getReceipt().getInputId())
-        && ReinjectionHandler.awaitsUpdates(branch.getState(), input);
+        && HeldInputs.awaitsUpdates(branch.getState(), input);
   }
 
   private long pickScheduledEventId() {

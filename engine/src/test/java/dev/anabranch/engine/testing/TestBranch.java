@@ -9,6 +9,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.run.CancelHandler;
@@ -289,7 +290,7 @@ public final class TestBranch {
     List<InputDisposition> dispositions = new ArrayList<>();
     for (WorkflowInput input : loser.getInputs()) {
       if (!getInputIds().contains(input.getReceipt().getInputId())) {
-        if (ReinjectionHandler.awaitsUpdates(state, input)) {
+        if (HeldInputs.awaitsUpdates(state, input)) {
           break;
         }
         dispositions.add(

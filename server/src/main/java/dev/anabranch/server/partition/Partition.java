@@ -27,6 +27,8 @@ public interface Partition {
 
   BackgroundPacer getPacer();
 
+  PendingInputDrainer getPendingInputDrainer();
+
   LoadQueue getLoadQueue();
 
   /** Accounts for {@code run} while a query holds it, or throws {@code RESOURCE_EXHAUSTED}. */

@@ -41,6 +41,8 @@ public final class WorkflowStore implements Partition {
   private final ReadLimiter switchLimiter;
   private final ReadLimiter rebuildLimiter;
   private final RunDeletions deletions = new RunDeletions(this);
+  private PendingInputDrainer pendingInputDrainer =
+      (_, _) -> CompletableFuture.completedFuture(null);
 
   public WorkflowStore(
       LeaderSession session,
@@ -146,6 +148,15 @@ public final class WorkflowStore implements Partition {
         budget.getReservedBytes(),
         context.getMaxQueriedBytes());
     return budget.chargeBytes(run.getSerializedSize());
+  }
+
+  @Override
+  public PendingInputDrainer getPendingInputDrainer() {
+    return pendingInputDrainer;
+  }
+
+  public void setPendingInputDrainer(PendingInputDrainer drainer) {
+    pendingInputDrainer = drainer;
   }
 
   public PartitionContext getContext() {

@@ -54,6 +54,11 @@ public final class WorkflowTransaction {
     return inputs.findOccurrence(inputId);
   }
 
+  /** Returns false if no input of a losing branch awaits its re-injection. */
+  public boolean mayHavePendingInputs() {
+    return entry.getHead().getReconciling() && PendingInputs.mayHaveRows(entry);
+  }
+
   /** Returns whether the winning branch contains {@code id}, such as the tip of an earlier read. */
   public boolean isOnWinningBranch(TransitionId id) {
     return entry.getTree().getWinningBranch().contains(id);

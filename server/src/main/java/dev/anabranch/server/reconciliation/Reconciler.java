@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.transition.Transition;
@@ -65,6 +65,9 @@ final class Reconciler {
   void start() {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
     store.addStateListener((change, _) -> resumeAfterUpdates(change));
+    store.setPendingInputDrainer(
+        (snapshot, staysPending) ->
+            Reinjection.drainFirstPage(store, pendingInputs, snapshot, staysPending));
     store.getWriteGate().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
     dirtyWorkflows.scanDirtyFlags();
   }
@@ -128,8 +131,8 @@ final class Reconciler {
 
   private void resumeAfterUpdates(StateChange change) {
     if (change.cause() == StateChange.Cause.DECISION
-        && ReinjectionHandler.hasUndecidedUpdate(change.before())
-        && !ReinjectionHandler.hasUndecidedUpdate(change.after())) {
+        && HeldInputs.hasUndecidedUpdate(change.before())
+        && !HeldInputs.hasUndecidedUpdate(change.after())) {
       dirtyWorkflows.enqueueWorkflow(change.key());
     }
   }

@@ -7,18 +7,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.HistoryReader;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PartitionMetrics;
+import dev.anabranch.server.partition.PendingInputDrainer;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
@@ -29,6 +33,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +51,8 @@ final class Reinjection {
   private final WorkflowKey key;
   private final EndAction endAction;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private BiPredicate<WorkflowState, WorkflowInput> staysPending = HeldInputs::awaitsUpdates;
+  private boolean endsAfterFirstPage;
   private @Nullable RunHistory history;
   private @Nullable WorkflowInput cursor;
   private boolean hasRemainingRows;
@@ -84,6 +91,25 @@ final class Reinjection {
     return reinjection.result;
   }
 
+  /** See {@link PendingInputDrainer}. The dirty flag stays, and another pass can run meanwhile. */
+  static CompletableFuture<Void> drainFirstPage(
+      WorkflowStore store,
+      PendingInputs pendingInputs,
+      WorkflowSnapshot snapshot,
+      BiPredicate<WorkflowState, WorkflowInput> staysPending) {
+    Reinjection reinjection =
+        new Reinjection(
+            store,
+            pendingInputs,
+            snapshot.key(),
+            snapshot.state().getTipId(),
+            (_, _, _) -> completedFuture(null));
+    reinjection.staysPending = staysPending;
+    reinjection.endsAfterFirstPage = true;
+    reinjection.processNextPage(completedFuture(null));
+    return reinjection.result;
+  }
+
   private void processNextPage(CompletableFuture<Void> permit) {
     Futures.handleOutcome(
         permit.thenCompose(_ -> requiresHistory ? runPageWithHistory() : runPage()),
@@ -91,7 +117,10 @@ final class Reinjection {
           if (failure != null) {
             result.completeExceptionally(failure);
           } else if (continues) {
-            processNextPage(store.getPacer().acquirePermit(Reconciler.PASS_COST));
+            processNextPage(
+                endsAfterFirstPage
+                    ? completedFuture(null)
+                    : store.getPacer().acquirePermit(Reconciler.PASS_COST));
           } else {
             result.complete(null);
           }
@@ -165,7 +194,7 @@ final class Reinjection {
         !absentInputs.isEmpty()
             && (entry.isQuarantined()
                 || !store.getWriteGate().isWritable(key.namespaceId())
-                || ReinjectionHandler.awaitsUpdates(entry.getState(), absentInputs.getFirst()));
+                || staysPending.test(entry.getState(), absentInputs.getFirst()));
     CompletableFuture<Boolean> decision = completedFuture(false);
     if (!absentInputs.isEmpty() && !hasRemainingRows) {
       decision =
@@ -176,7 +205,7 @@ final class Reinjection {
         return decision.thenApply(this::prepareRepetition);
       }
     }
-    if (page.isLast()) {
+    if (page.isLast() || endsAfterFirstPage) {
       return decision.thenCombine(
           endAction.finishPass(entry, lookup, !hasRemainingRows), (_, _) -> false);
     }
@@ -216,7 +245,7 @@ final class Reinjection {
           || ReinjectionHandler.tryRecordAsAccepted(decision, input, update::findInput)) {
         continue;
       }
-      if (ReinjectionHandler.awaitsUpdates(decision.getState(), input)) {
+      if (staysPending.test(decision.getState(), input)) {
         return false;
       }
       List<HistoryEvent> events = List.of();

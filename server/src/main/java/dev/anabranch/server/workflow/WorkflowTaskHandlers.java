@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.TaskTokens;
@@ -50,7 +51,38 @@ final class WorkflowTaskHandlers {
         update ->
             call.isRetry() && hasTasksOfCall(call, update.getDecision())
                 ? repeatResponse(call, update, token, request)
-                : decideCompletion(call, update, token, request));
+                : completeAfterHeldInputs(call, update, token, request));
+  }
+
+  /** A failure to buffer the held inputs leaves them pending, and must not block the run. */
+  private static CompletableFuture<RespondWorkflowTaskCompletedResponse> completeAfterHeldInputs(
+      LeaderCall call,
+      WorkflowTransaction update,
+      TaskToken token,
+      RespondWorkflowTaskCompletedRequest request) {
+    Decision decision = update.getDecision();
+    if (!update.mayHavePendingInputs()
+        || !HeldInputs.hasUndecidedUpdate(decision.getState())
+        || !token
+            .getStartTransitionId()
+            .equals(decision.getRun().getWorkflowTask().getStartTransitionId())) {
+      return decideCompletion(call, update, token, request);
+    }
+    // Each of the two decisions could otherwise start a task for the same poll.
+    call.ignorePollers();
+    return update
+        .getCommit()
+        .thenCompose(
+            snapshot ->
+                call.getPartition()
+                    .getPendingInputDrainer()
+                    .drainFirstPage(
+                        snapshot,
+                        (state, input) ->
+                            HeldInputs.outlastsCompletion(state, input, request.getCommandsList()))
+                    .exceptionally(_ -> null))
+        .thenCompose(
+            _ -> call.updateWorkflowAndAwait(next -> decideCompletion(call, next, token, request)));
   }
 
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> decideCompletion(

@@ -11,7 +11,8 @@ import java.util.TreeSet;
 
 /**
  * A run gets a re-injected signal only after it has accepted or rejected the updates that were
- * re-injected before it. The signal that reopens a run arrives together with them.
+ * re-injected before it. The signal that reopens a run arrives together with them, and so does one
+ * that is buffered behind a workflow task that fails.
  */
 final class UpdateOrderInvariant implements Invariant {
   @Override
@@ -21,6 +22,7 @@ final class UpdateOrderInvariant implements Invariant {
 
   private static void checkTree(WorkflowTree tree) {
     Set<String> undecidedIds = new TreeSet<>();
+    Set<String> idsBeforeBufferedSignal = new TreeSet<>();
     for (StoredTransition transition : tree.getWinningTip().getBranch()) {
       for (TransitionRecord record : transition.getRecords()) {
         HistoryEvent event = StoredTransition.getRecordedEvent(record);
@@ -32,8 +34,24 @@ final class UpdateOrderInvariant implements Invariant {
         undecidedIds.remove(record.getUpdateRejected().getUpdateId());
         undecidedIds.remove(
             event.getWorkflowExecutionUpdateAcceptedEventAttributes().getProtocolInstanceId());
+        if (record.hasBufferedEvent() && isReinjectedSignal(tree, record)) {
+          idsBeforeBufferedSignal.addAll(undecidedIds);
+        } else if (event.hasWorkflowTaskFailedEventAttributes()
+            || event.hasWorkflowTaskTimedOutEventAttributes()
+            || record.getTransientTaskDiscarded().getFailed()) {
+          idsBeforeBufferedSignal.clear();
+        }
+        idsBeforeBufferedSignal.retainAll(undecidedIds);
         verify(
-            undecidedIds.isEmpty() || transition.isReset() || !isReinjectedSignal(tree, record),
+            !record.hasBufferFlushed() || idsBeforeBufferedSignal.isEmpty(),
+            "%s flushes a re-injected signal before the workflow has got the updates %s",
+            transition,
+            idsBeforeBufferedSignal);
+        verify(
+            undecidedIds.isEmpty()
+                || transition.isReset()
+                || record.hasBufferedEvent()
+                || !isReinjectedSignal(tree, record),
             "%s re-injects %s before the workflow has got the updates %s",
             transition,
             record.getInput().getInputId(),

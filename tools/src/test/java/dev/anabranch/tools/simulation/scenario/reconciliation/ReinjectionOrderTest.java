@@ -67,6 +67,19 @@ class ReinjectionOrderTest extends ThreeSiteFixture {
     assertThat(listLateSignalIds(central)).hasSize(2).contains("signal/" + lastSignalId);
   }
 
+  @Test
+  void runDoesNotCloseWithoutTheSignalsThatWaitForItsUpdates() {
+    sendSignal(central, "release");
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    central.startWorker();
+
+    assertThat(central.getClient().awaitResult(WORKFLOW_ID)).endsWith(lastSignalId);
+    finishScenario();
+    assertThat(listLateSignalIds(central)).isEmpty();
+  }
+
   private void sendUpdate() {
     east.getClient()
         .call(
