@@ -8,4 +8,5 @@
   tasks before the schedule's first step, and both started legitimately.
 - **Test:** `StrandedScheduledRunTest.skipPolicyHoldsWhenOnlyTheCloseOfTheEarlierRunIsStranded`
 - **Cost:** One call for each close. While replication lags, a schedule starts at most one action in each period of the lag, except under
-  `AllowAll`. With two sites, a cut link stops it after one action.
+  `AllowAll`. With two sites, a cut link stops it after one action. The script of leads-7 waits for four runs while replication is held, so it needs
+  `reconciliation.confirm-messages` off, or `AllowAll`. `ScheduleRollbackScenarioTest` runs with both settings.

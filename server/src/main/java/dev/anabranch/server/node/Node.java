@@ -127,7 +127,7 @@ public final class Node implements AutoCloseable {
         .registerCalls(workflowApi, api);
     OutboxModule.attachTo(
         partitionHost, runtime, topology, router, config.reconciliation().confirmMessages());
-    wireJobs(runtime.getClock(), partitionHost, new ChainLister(runtime, topology, router));
+    wireJobs(runtime.getClock(), config, partitionHost, new ChainLister(runtime, topology, router));
     wireAdmin(runtime, config);
     wireBackup(runtime, config);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
@@ -185,10 +185,13 @@ public final class Node implements AutoCloseable {
         .registerCalls(api);
   }
 
-  private void wireJobs(NodeClock clock, PartitionHost partitionHost, ChainLister lister) {
+  private void wireJobs(
+      NodeClock clock, NodeConfig config, PartitionHost partitionHost, ChainLister lister) {
     NamespaceDirectory directory = failover.getDirectory();
     ServerCalls calls = new ServerCalls(api, clock, directory);
-    ScheduleCalls schedules = new ScheduleCalls(directory, workflowApi, calls, clock);
+    ScheduleCalls schedules =
+        new ScheduleCalls(
+            directory, workflowApi, calls, clock, config.reconciliation().confirmMessages());
     schedules.registerCalls(api);
     new BatchCalls(workflowApi, calls).registerCalls(api);
     new StandaloneActivityCalls(workflowApi, calls).registerCalls(api);

@@ -42,8 +42,13 @@ final class CloseConfirmations {
   private final WorkflowRouter router;
   private final ServerCalls calls;
 
+  /** False only in tests, to strand several runs of a schedule as release 0.2.0 does. */
+  private final boolean isEnabled;
+
   /** Registers the handler at this node's partition leaders. */
-  CloseConfirmations(NamespaceDirectory directory, WorkflowApi workflowApi, ServerCalls calls) {
+  CloseConfirmations(
+      NamespaceDirectory directory, WorkflowApi workflowApi, ServerCalls calls, boolean isEnabled) {
+    this.isEnabled = isEnabled;
     this.directory = directory;
     this.router = workflowApi.getRouter();
     this.calls = calls;
@@ -60,7 +65,9 @@ final class CloseConfirmations {
   /** Completes with false if a step must check {@code closed} again before it relies on it. */
   CompletableFuture<Boolean> checkClose(String namespaceId, ClosedWorkflow closed) {
     // A node of an earlier release does not have the method.
-    if (closed.isMissing() || directory.getFormatVersion() < FormatVersions.VERSION_3) {
+    if (!isEnabled
+        || closed.isMissing()
+        || directory.getFormatVersion() < FormatVersions.VERSION_3) {
       return CompletableFuture.completedFuture(true);
     }
     WorkflowKey key = new WorkflowKey(namespaceId, closed.execution().getWorkflowId());

@@ -74,12 +74,16 @@ public final class ScheduleCalls {
 
   /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
   public ScheduleCalls(
-      NamespaceDirectory directory, WorkflowApi workflowApi, ServerCalls calls, NodeClock clock) {
+      NamespaceDirectory directory,
+      WorkflowApi workflowApi,
+      ServerCalls calls,
+      NodeClock clock,
+      boolean confirmsCloses) {
     this.directory = directory;
     this.router = workflowApi.getRouter();
     this.calls = calls;
     this.clock = clock;
-    this.confirmations = new CloseConfirmations(directory, workflowApi, calls);
+    this.confirmations = new CloseConfirmations(directory, workflowApi, calls, confirmsCloses);
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
     endpoint.register(CREATE, ScheduleHandlers::createSchedule);
     endpoint.register(UPDATE, ScheduleHandlers::updateSchedule);

@@ -40,16 +40,29 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The actions and edits of a schedule that lie in east's lag window. */
+/**
+ * The actions and edits of a schedule that lie in east's lag window. Without the confirmation of
+ * closes, several runs are stranded under every policy, as at a site of release 0.2.0.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 final class ScheduleRollbackScenarioTest {
-  private final Scenario scenario = Scenario.start(SMALL);
-  private final SimulatedSite eastSite = scenario.getSite("east");
-  private final ScenarioClient east = eastSite.getClient();
-  private final ScenarioClient west = scenario.getSite("west").getClient();
+  private final Scenario scenario;
+  private final SimulatedSite eastSite;
+  private final ScenarioClient east;
+  private final ScenarioClient west;
+
+  ScheduleRollbackScenarioTest(boolean confirmsCloses) {
+    scenario = Scenario.start(confirmsCloses ? SMALL : SMALL.withUnconfirmedMessages());
+    eastSite = scenario.getSite("east");
+    east = eastSite.getClient();
+    west = scenario.getSite("west").getClient();
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"BUFFER_ALL", "ALLOW_ALL"})
