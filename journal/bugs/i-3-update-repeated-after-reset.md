@@ -4,5 +4,6 @@
 - **Symptom:** An update from before the reset point ran again when its client repeated it.
 - **Fix:** The reset run keeps the earlier IDs, and stores hashes of the excluded ones, which can run again (format version 3). A boundary
   transition was rejected on paper: an excluded update is usually admitted just before the reset point.
-- **Remains:** With over 2,000 excluded IDs, or if the runs after the base run do not end in the current one, the reset still forgets all.
+- **Failed attempt:** The first fix forgot all IDs if the base run did not lead to the current one, as in a second reset. An independent tester (a model) showed it (`SecondResetTest`).
+- **Remains:** With over 2,000 excluded IDs, the reset still forgets all.
 - **Test:** `RepeatedUpdateTest.resetThatExcludesUpdatesRemembersOneBeforeItsResetPoint` and `updateThatAResetExcludedRunsAgainOnce`

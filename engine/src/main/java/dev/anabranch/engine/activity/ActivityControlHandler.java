@@ -7,6 +7,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.RetryPolicies;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.transition.ActivityModified;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -195,7 +196,9 @@ public final class ActivityControlHandler {
 
   private static void appendChange(
       Decision decision, PendingActivity activity, ActivityModified.Builder change) {
-    if (change.getUnpause() && activity.hasPause()) {
+    if (change.getUnpause()
+        && activity.hasPause()
+        && decision.getContext().formatVersion() >= FormatVersions.VERSION_3) {
       long pauseTimeMillis = Times.toMillis(activity.getPause().getPauseTime());
       change.setPausedMillis(Math.max(0, decision.getTimeMillis() - pauseTimeMillis));
     }

@@ -125,8 +125,7 @@ public final class ResetHandler {
     if (includesUpdates(request)) {
       return List.of();
     }
-    if (!base.reachesCurrentRun()
-        || decision.getContext().formatVersion() < FormatVersions.VERSION_3) {
+    if (decision.getContext().formatVersion() < FormatVersions.VERSION_3) {
       return null;
     }
     return Stream.concat(
@@ -134,9 +133,10 @@ public final class ResetHandler {
                 .map(Updates::findRequest)
                 .filter(Objects::nonNull)
                 .map(update -> update.getMeta().getUpdateId()),
-            decision.getRun().getUpdatesList().stream()
-                .filter(update -> update.getAcceptedEventId() == 0)
-                .map(PendingUpdate::getUpdateId))
+            (base.reachesCurrentRun() ? decision.getRun() : base.run())
+                .getUpdatesList().stream()
+                    .filter(update -> update.getAcceptedEventId() == 0)
+                    .map(PendingUpdate::getUpdateId))
         .toList();
   }
 
