@@ -66,13 +66,14 @@ class UpgradeHistoryCasesTest extends ThreeSiteFixture {
 
     east.killNodes();
     scenario.runFor(Duration.ofSeconds(10));
-    catchThrowable(
-        () ->
-            central
-                .getClient()
-                .callOnce(
-                    AdminServiceGrpc.getFailoverNamespaceMethod(),
-                    scenario.getRequests().createFailover("west", /* isForced= */ true)));
+    var _ =
+        catchThrowable(
+            () ->
+                central
+                    .getClient()
+                    .callOnce(
+                        AdminServiceGrpc.getFailoverNamespaceMethod(),
+                        scenario.getRequests().createFailover("west", /* isForced= */ true)));
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(
