@@ -14,6 +14,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.workflow.LeaderCall;
@@ -35,6 +36,9 @@ final class WorkflowReset {
   private final List<HistoryEvent> laterEvents = new ArrayList<>();
   private long laterEventBytes;
 
+  /** The last start or reset before the search for an earlier attempt of this request. */
+  private String searchedOriginRunId = "";
+
   WorkflowReset(LeaderCall call, ResetWorkflowExecutionRequest request) {
     this.call = call;
     this.request = request;
@@ -42,7 +46,13 @@ final class WorkflowReset {
 
   CompletableFuture<ResetWorkflowExecutionResponse> resetWorkflow() {
     String runId = request.getWorkflowExecution().getRunId();
-    return call.findEarlierStart(request.getRequestId())
+    return call.getPartition()
+        .readWorkflow(call.getKey())
+        .thenCompose(
+            snapshot -> {
+              searchedOriginRunId = getOriginRunId(snapshot.state());
+              return call.findEarlierStart(request.getRequestId());
+            })
         .thenCompose(
             earlier ->
                 earlier.isPresent()
@@ -98,8 +108,10 @@ final class WorkflowReset {
     Decision decision = update.getDecision();
     RunState current = decision.getRun();
     boolean isCurrent = current.getRunId().equals(last.run().getRunId());
+    // Another attempt of this request can have reset the run since the search.
     boolean isOutdated =
-        !update.isOnWinningBranch(base.tipId())
+        !getOriginRunId(decision.getState()).equals(searchedOriginRunId)
+            || !update.isOnWinningBranch(base.tipId())
             || !update.isOnWinningBranch(last.tipId())
             || (Runs.isOpen(last.run()) && !(isCurrent && hasSameInputs(last.run(), current)));
     if (isOutdated && !StartHandler.isStartedBy(current, request.getRequestId())) {
@@ -109,6 +121,11 @@ final class WorkflowReset {
     }
     return ResetHandler.reset(
         decision, request, new ResetBase(base.run(), base.events(), laterEvents, isCurrent));
+  }
+
+  private static String getOriginRunId(WorkflowState state) {
+    RunState run = state.hasRun() ? state.getRun() : state.getDeletedRun();
+    return run.getOrigin().getLineage().getOriginRunId();
   }
 
   private static boolean hasSameInputs(RunState first, RunState second) {

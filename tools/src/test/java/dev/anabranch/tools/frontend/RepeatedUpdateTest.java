@@ -30,6 +30,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -242,6 +243,28 @@ class RepeatedUpdateTest {
     east.terminateWorkflow(WORKFLOW_ID);
 
     assertThat(east.call(method, start).getRunId()).isEqualTo(runId);
+  }
+
+  @Test
+  void concurrentAttemptsOfAResetApplyOnceAlthoughAnotherResetIsBetweenThem() {
+    String runId = east.startWorkflow(WORKFLOW_ID);
+    ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+    worker.completeTask(
+        worker.createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE)));
+    east.terminateWorkflow(WORKFLOW_ID);
+    var method = WorkflowServiceGrpc.getResetWorkflowExecutionMethod();
+    var reset = requests.createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 4);
+    int resetCount = 4;
+
+    var responses =
+        IntStream.range(0, 3 * resetCount)
+            .mapToObj(
+                index -> reset.toBuilder().setRequestId("reset-" + index % resetCount).build())
+            .map(attempt -> east.getChannel().call(method, attempt, CALL_TIMEOUT))
+            .toList();
+    responses.forEach(scenario.getScheduler()::awaitResult);
+
+    assertThat(east.listRuns()).hasSize(1 + resetCount);
   }
 
   @Test
