@@ -7,5 +7,6 @@
   sites, `HeartbeatPurge` rewrites the row without the details. Such details no longer cause checkpoints, and the extent store frees the replaced plain row. It needs format version 3.
 - **Rejected.** A limit would fail long activities that Temporal runs. Not waiting for a site behind the trimmed log would let a fork of that site win with a state that the others cannot fold.
 - **Tests.** `HeartbeatStorageScenarioTest`, which failed before; `HeartbeatPurgeTest`, also with a rollback; `ExtentStoreTest.replacementFreesThePlainRow`.
+- **Rerun.** The finder's script left 17 MiB in the store.
 - **Cost.** A heartbeat of 256 bytes or more takes a queue row, a read and a rewrite at each site.
 - **What remains.** The rest of each transition, about 200 bytes, stays. So do the details that were stored before the upgrade or folded by a rebuild, and all details while a site is unreachable.

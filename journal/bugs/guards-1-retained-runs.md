@@ -25,3 +25,5 @@
 - **Test.** `deletionsThatHaveSettledShareOnePurge`.
 - **Still open.** One purge still reads all run rows, paced and in bounded memory. `purgeReadsFewOfTheRetainedRuns` is expected to fail. The rows are keyed by run ID,
   so nothing else finds the oldest run.
+
+With these fixes, the reproducer's rollback passed with 11,000 runs of 1 MB and heaps of 1 GiB. Its retention trigger was not run at that size.

@@ -12,3 +12,15 @@ A developer (a model) ran each on four cores, which the load generator shared.
 
 The growth in H8 lies outside the JVM, in RocksDB or the allocator. The original run's limit of 1,408 MiB was below the 1,500 MiB that
 `docs/sizing.md` gives for its settings, so it does not show a leak. These runs do not exclude one either.
+
+## Later runs
+
+H8 has since [been explained](h8-malloc-arenas.md). These ran once each, on four cores, with local clusters.
+
+| Row | Run | Result |
+| --- | --- | --- |
+| U5 | `examples/go/bench -concurrency 1024 -size 50`, one node | Reproduced after 18 s. The node had accepted 1,086 starts and refused 535 attempts as overload, while steps completed. The Go SDK retries a refusal until its deadline, and then reports only that. It is load shedding, not a hang |
+| U2 | The same workers at three sites, multi-site durability and forwarding, at 30 and 150 steps/s | Not reproduced: all 494 results were right, at a p99 of 148 ms. Unlike the original run, it had no faults |
+| U4, H9 | `check --scenario overload`, nine nodes, beside two other jobs on the same cores | Passed, with no failover or eviction. Throughput under overload was 77% of its peak, at least 58%. Steps took up to 50 s, and the load counted 11,134 repeated steps, which was not diagnosed. The step timeout is 30 s |
+| H17 | `check --scenario stranded-storm --nodes 1`, heaps of 1 GiB, forks of up to 40,000 events | Passed. Reconciliation took 33 s. Live p99 rose from 74 and 298 ms to 232 and 446 ms |
+| H9, U3 | `check --scenario slow-node`, nine nodes, beside another job on the same cores | **Failed:** the node with a slow CPU was not evicted. All promises held, and no healthy node was evicted. Step p99 was 5 s before any fault, and single steps took up to 128 s |
