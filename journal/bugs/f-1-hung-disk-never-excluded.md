@@ -8,5 +8,7 @@
   `resumesWhenDiskRecoversFromHangDuringWhichAnotherNodeDied`.
 - **First fix, removed.** The leader excluded a voter whose disk hung. If another node then failed, the group waited for that one even after the disk had
   recovered. The random simulator showed this as the loss of one site that left the global group without a leader.
+- **Regression of that removal (l-1).** In an idle group the hung voter looked caught up, so the leader suspended a restarting follower with an entry that never
+  committed. It now first commits an entry without a change. `idleGroupsResumeAfterLongAbsenceWhileDiskOfAnotherNodeHangs` shows it.
 - **Idle groups.** The detector watched the unsynced bytes, of which a virtual disk has none while an idle node's sync blocks. It now times the disk heartbeats.
 - **Cost.** A node whose disk hangs is still needed if it fails while another is restarting.

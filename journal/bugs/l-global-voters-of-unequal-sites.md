@@ -8,4 +8,8 @@
   by distinct zones. A site whose only global voter is dead asks another site's leader to replace it.
 - **Tests.** `SiteResizeTest`: `survivesLossOfASiteThatHasMoreNodesThanTheOthersTogether` and `replacesTheOnlyGlobalVoterOfALargeSiteAfterItsDeath`.
   `PlacementPlannerTest.firstThreeOfFiveMetadataVotersStayInDistinctZones`.
-- **Cost.** The failure of a large site's only voter counts like that of a site. A new deployment is founded with up to three voters per site, and removes one every 10 s.
+- **Regressions, found by another tester (a model).** A retired node that started again asked for its vote too (l-2). A site now asks only if one of its known
+  voters is inactive (`SiteRebuildScenarioTest.retiredNodeThatStartsAgainDoesNotBecomeAGlobalVoter`). Without a spare node, a dead voter kept its vote (l-3).
+  Dead nodes now come last.
+- **Cost.** The failure of a large site's only voter counts like that of a site, until the node is declared dead. A retired site still counts in the limit, so
+  each remaining voter is needed until it is replaced. A new deployment is founded with up to three voters per site, and removes one every 10 s.

@@ -8,6 +8,8 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.membership.Member;
+import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.ReconcileGroupRequest;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.TakeOverRequest;
@@ -38,17 +40,23 @@ final class Rebalancer {
   private final GroupRouter router;
   private final Transport transport;
   private final MemberTracker tracker;
+  private final Topology topology;
   private final String site;
   private final Set<GroupId> calledGroups = new HashSet<>();
   private long tickCount;
 
   Rebalancer(
-      EventLoop loop, GroupRouter router, Transport transport, MemberTracker tracker, String site) {
+      EventLoop loop,
+      GroupRouter router,
+      Transport transport,
+      MemberTracker tracker,
+      Topology topology) {
     this.loop = loop;
     this.router = router;
     this.transport = transport;
     this.tracker = tracker;
-    this.site = site;
+    this.topology = topology;
+    this.site = topology.getLocalNode().site();
   }
 
   void advanceGroups(SiteState state) {
@@ -88,10 +96,21 @@ final class Rebalancer {
     }
   }
 
+  /**
+   * A missing report alone is not enough: a retired site that starts again has none either, and
+   * must not replace the voters of its successor.
+   */
   private boolean hasLostGlobalVoters(SiteState state) {
+    List<NodeId> nodes = SiteStates.getPlacedNodes(state, site, GroupId.GLOBAL_METADATA);
     return tracker.findReport(GroupId.GLOBAL_METADATA) == null
-        && SiteStates.getPlacedNodes(state, site, GroupId.GLOBAL_METADATA).stream()
-            .allMatch(node -> tracker.isAvailable(node.name()));
+        && nodes.size() < SiteStates.GLOBAL_VOTERS_PER_SITE
+        && nodes.stream().allMatch(node -> tracker.isAvailable(node.name()))
+        && topology.getGlobalVoters().stream().anyMatch(voter -> isInactiveMember(state, voter));
+  }
+
+  private boolean isInactiveMember(SiteState state, NodeId node) {
+    Member member = node.site().equals(site) ? SiteStates.findMember(state, node.name()) : null;
+    return member != null && member.getState() != MemberState.MEMBER_STATE_ACTIVE;
   }
 
   /** Returns the count of transfers in this tick after which {@code target} gets no leader. */

@@ -72,7 +72,7 @@ final class SiteController implements GroupLeader {
     this.site = options.localNode().site();
     this.tracker = new MemberTracker(context.clock(), view);
     this.rebalancer =
-        new Rebalancer(session.getLoop(), context.router(), context.transport(), tracker, site);
+        new Rebalancer(session.getLoop(), context.router(), context.transport(), tracker, view);
     this.slowNodeDetector = new SlowNodeDetector(context.clock(), tracker);
     this.stagedState = state;
     this.committedState = state;
@@ -230,16 +230,20 @@ final class SiteController implements GroupLeader {
     session.getLoop().scheduleTick(TICK_INTERVAL, this::runTicks);
   }
 
-  /** A member that returns can know none of the live nodes, or can have lost its disk. */
+  /**
+   * A node that returns, also after its removal, can know none of the live nodes, or can have lost
+   * its disk.
+   */
   private void announceToSilentMembers() {
     LeaderAnnouncement announcement =
         LeaderAnnouncement.newBuilder()
             .setGroup(WireNames.encodeGroup(GroupId.SITE_METADATA))
             .setEpoch(session.getEpoch())
             .build();
-    for (NodeId node : view.getNodes(site)) {
-      if (!tracker.isLive(node.name())) {
-        transport.send(node, MembershipMethods.ANNOUNCE_LEADER, announcement);
+    for (Member member : committedState.getMembersList()) {
+      if (!tracker.isLive(member.getName())) {
+        transport.send(
+            new NodeId(site, member.getName()), MembershipMethods.ANNOUNCE_LEADER, announcement);
       }
     }
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Pure functions of a {@link SiteState}. */
 final class SiteStates {
-  private static final int GLOBAL_VOTERS_PER_SITE = 3;
+  static final int GLOBAL_VOTERS_PER_SITE = 3;
 
   private SiteStates() {}
 
@@ -73,7 +73,10 @@ final class SiteStates {
           case PARTITION -> state.getPartitions(group.index()).getNodesList();
           case SITE_METADATA -> metadataVoters;
           case GLOBAL_METADATA ->
-              metadataVoters.stream().limit(getGlobalVoterLimit(state)).toList();
+              metadataVoters.stream()
+                  .sorted(Comparator.comparing(name -> isDead(state, name)))
+                  .limit(getGlobalVoterLimit(state))
+                  .toList();
         });
   }
 
@@ -97,6 +100,11 @@ final class SiteStates {
       }
     }
     return 1;
+  }
+
+  private static boolean isDead(SiteState state, String name) {
+    Member member = findMember(state, name);
+    return member != null && member.getState() == MemberState.MEMBER_STATE_DEAD;
   }
 
   private static boolean canVote(Member member) {

@@ -269,6 +269,34 @@ class OldDiskTest extends OldDiskFixture {
     verifyRestartWhileDiskHangs(true);
   }
 
+  /** Each of the three nodes leads one group. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleGroupsResumeAfterLongAbsenceWhileDiskOfAnotherNodeHangs(boolean isRestart) {
+    cluster.getLedgers().forEach(ledger -> ledger.setWriting(false));
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    cluster.getMachine(BYSTANDER).getDisk().setSyncLatency(Duration.ofMinutes(10));
+    cluster.getScheduler().runFor(Duration.ofMillis(15_500));
+    VirtualMachine absent = cluster.getMachine(FORGETFUL);
+    if (isRestart) {
+      absent.killProcess();
+      cluster.getScheduler().runFor(WITNESS_WINDOW);
+      cluster.startNode(FORGETFUL);
+    } else {
+      absent.pauseProcess();
+      cluster.getScheduler().runFor(EXCLUSION_TIME);
+      absent.resumeProcess();
+    }
+
+    // A virtual sync ends after 15 s, so later writes would prove nothing.
+    List<Long> initialCounts = cluster.getAcknowledgedCounts();
+    cluster.getLedgers().forEach(ledger -> ledger.setWriting(true));
+    cluster.getScheduler().runFor(Duration.ofSeconds(8));
+
+    assertThat(cluster.getAcknowledgedCounts())
+        .zipSatisfy(initialCounts, (count, initial) -> assertThat(count).isGreaterThan(initial));
+  }
+
   @Test
   void resumesWhenDiskRecoversFromHangDuringWhichAnotherNodeDied() {
     VirtualDisk hangingDisk = cluster.getMachine(BYSTANDER).getDisk();

@@ -6,6 +6,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.MemberStatus;
 import dev.anabranch.protocol.membership.SiteStatus;
 import dev.anabranch.protocol.node.ListNodesRequest;
+import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -58,6 +59,23 @@ final class ReturningNodeTest {
     scenario.waitUntil("the first founder is ready", founders.getFirst()::isReady);
     runWorkflow("after-return");
     scenario.finish();
+  }
+
+  @Test
+  void removedNodeThatKnowsNoLiveNodeDropsItsReplicas() {
+    SimulatedNode removed = founders.getFirst();
+    replaceFounders(node -> node.getMachine().killProcess());
+    east.getClient()
+        .call(
+            NodeServiceGrpc.getRemoveNodeMethod(),
+            NodeRequest.newBuilder().setName(removed.getNodeId().name()).build());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    removed.start();
+
+    scenario.waitUntil(
+        "the removed node has no replica",
+        () -> removed.isReady() && removed.findNode().getReplicaHost().getStatuses().isEmpty());
   }
 
   @Test

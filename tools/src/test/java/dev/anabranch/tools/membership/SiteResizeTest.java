@@ -28,6 +28,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes the nodes of a simulated site while workflows run. The scenario checks the promises. */
 final class SiteResizeTest {
@@ -222,7 +224,7 @@ final class SiteResizeTest {
 
   @Test
   void survivesLossOfASiteThatHasMoreNodesThanTheOthersTogether() {
-    startWorkloadWithLargeSite();
+    startWorkloadWithLargeSite(4);
 
     east.cutPower();
 
@@ -234,9 +236,10 @@ final class SiteResizeTest {
     finishWorkload(west.getClient());
   }
 
-  @Test
-  void replacesTheOnlyGlobalVoterOfALargeSiteAfterItsDeath() {
-    startWorkloadWithLargeSite();
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void replacesTheOnlyGlobalVoterOfALargeSiteAfterItsDeath(int nodeCount) {
+    startWorkloadWithLargeSite(nodeCount);
     SimulatedNode observer = scenario.getSite("west").getNodes().getFirst();
     assertThat(listEastVoters(observer)).containsExactly("east-1");
 
@@ -247,13 +250,13 @@ final class SiteResizeTest {
     assertThat(listEastVoters(observer)).singleElement().isNotEqualTo("east-1");
   }
 
-  /** East grows to four nodes, and the other sites keep one. */
-  private void startWorkloadWithLargeSite() {
+  /** East grows to {@code nodeCount} nodes, and the other sites keep one. */
+  private void startWorkloadWithLargeSite(int nodeCount) {
     startWorkload(
         ScenarioOptions.DEFAULT
             .withNodesPerSite(1)
             .withConfigValue("membership.dead-node-timeout", "10s"));
-    IntStream.range(0, 3).forEach(_ -> east.addNode());
+    IntStream.range(1, nodeCount).forEach(_ -> east.addNode());
     scenario.runFor(Duration.ofSeconds(60));
   }
 

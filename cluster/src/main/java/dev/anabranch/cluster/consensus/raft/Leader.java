@@ -51,6 +51,7 @@ final class Leader {
   private @Nullable NodeId transferTarget;
   private int transferTicks;
   private boolean isCampaignRequested;
+  private boolean isProbingQuorum;
 
   Leader(RaftState state, Ballot election) {
     this.state = state;
@@ -145,9 +146,23 @@ final class Leader {
     }
   }
 
-  /** Returns the members after the next step of {@link VoterExclusion}, or null if none is due. */
+  /**
+   * Returns the members after the next step of {@link VoterExclusion}, or null if none is due. Call
+   * it once the previous step has committed.
+   *
+   * <p>A voter whose disk hangs looks caught up in an idle group, and a suspension that needs it
+   * would never commit. So the unchanged members must first commit without the absent voter.
+   */
   @Nullable GroupMembers planExclusionStep(boolean allowsExclusion) {
     GroupMembers members = storage.getMembers();
+    GroupMembers next = planNextMembers(members, allowsExclusion);
+    boolean addsSuspension =
+        next != null && !members.suspendedVoters().containsAll(next.suspendedVoters());
+    isProbingQuorum = addsSuspension && !isProbingQuorum;
+    return isProbingQuorum ? members : next;
+  }
+
+  private @Nullable GroupMembers planNextMembers(GroupMembers members, boolean allowsExclusion) {
     Predicate<NodeId> isAbsent = voter -> allowsExclusion && isAbsent(voter);
     for (NodeId voter : members.voters()) {
       if (isAbsent.test(voter)

@@ -165,6 +165,12 @@ public final class SimulatedNode {
     machine.cutPower();
   }
 
+  /** Starts a node that was decommissioned. */
+  public void recommission() {
+    isDecommissioned = false;
+    start();
+  }
+
   /** Returns the sum of the counters with {@code name}, over all processes so far. */
   public long getCounterTotal(String name) {
     return (long)

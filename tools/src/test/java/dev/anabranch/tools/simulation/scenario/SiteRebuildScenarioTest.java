@@ -8,10 +8,49 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SiteRebuildScenarioTest {
+  @Test
+  void retiredNodeThatStartsAgainDoesNotBecomeAGlobalVoter() {
+    ScenarioOptions options = ScenarioOptions.DEFAULT.withNodesPerSite(1);
+    FailoverFixture fixture = new FailoverFixture(options);
+    Scenario scenario = fixture.scenario;
+    SimulatedNode retired = fixture.west.getNodes().getFirst();
+    scenario.runFor(Duration.ofSeconds(10));
+    fixture.west.cutPower();
+    var image = retired.getMachine().getDisk().copyImage();
+    scenario.runFor(Duration.ofSeconds(10));
+    fixture
+        .east
+        .getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("west").build());
+    for (SimulatedSite site : List.of(fixture.central, fixture.east)) {
+      SimulatedNode node = site.getNodes().getFirst();
+      node.getMachine().killProcess();
+      node.setConfig(options.createConfig(node.getNodeId(), "west", 2));
+      node.start();
+      scenario.runFor(Duration.ofSeconds(10));
+    }
+    fixture.west.rebuildWithNewNodeNames();
+    scenario.runFor(Duration.ofSeconds(60));
+
+    retired.getMachine().getDisk().restoreImage(image);
+    retired.recommission();
+
+    var observer = requireNonNull(fixture.east.getNodes().getFirst().findNode());
+    for (int second = 0; second < 60; second++) {
+      scenario.runFor(Duration.ofSeconds(1));
+      assertThat(observer.getMembership().getTopology().getGlobalVoters())
+          .extracting(NodeId::name)
+          .containsExactlyInAnyOrder("east-1", "central-1", "west-2");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void siteRebuiltWithNewNodeNamesReplacesItsGlobalVoters(int nodesPerSite) {
