@@ -26,6 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReinjectionTest {
   private final TestBranch loser = TestBranch.createStarted();
@@ -248,6 +249,25 @@ class ReinjectionTest {
         .filteredOn(type -> type.contains("Update") || type.contains("Signaled"))
         .last()
         .isEqualTo("WorkflowExecutionSignaled");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reopened run gets its updates and the signal in one workflow task",
+      withExceptions = AssertionError.class)
+  void updateEntersTheHistoryBeforeTheSignalThatReopensItsRun() {
+    TestBranch winner = loser.fork();
+    loser.admitUpdate("u");
+    loser.completeTask(request -> request.addMessages(acceptUpdate("u")));
+    loser.signal("check out");
+    winner.completeTask(completeRun("done"));
+
+    winner.reinjectFrom(loser);
+    winner.completeTask(request -> request.addMessages(acceptUpdate("u")));
+    winner.reinjectFrom(loser);
+
+    assertThat(winner.getEventTypes(1))
+        .containsSubsequence("WorkflowExecutionUpdateAccepted", "WorkflowExecutionSignaled");
   }
 
   @Test

@@ -204,6 +204,26 @@ class SalvageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The state keeps only a bound on the results that old steps have used",
+      withExceptions = AssertionError.class)
+  void salvagesByInputLongAfterALaterResult() {
+    loser.setSettings(
+        NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());
+    TestBranch winner = loser.fork();
+    runCharge(loser, "x");
+    runCharge(loser, "y");
+    scheduleCharge(winner, "y");
+    salvageSteps(winner);
+    IntStream.range(0, CompletedInputs.MAX_COUNT)
+        .forEach(index -> runCharge(winner, "own " + index));
+
+    scheduleCharge(winner, "x");
+
+    assertThat(winner.salvageFrom(loser)).isOne();
+  }
+
+  @Test
   void tombstoneKeepsNoInputKeys() {
     loser.setSettings(
         NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());

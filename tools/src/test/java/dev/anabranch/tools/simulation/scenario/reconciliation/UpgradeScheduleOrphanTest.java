@@ -15,6 +15,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A schedule starts a workflow under format version 1, and that start rolls back. */
 class UpgradeScheduleOrphanTest extends ScheduleFixture {
@@ -39,6 +40,18 @@ class UpgradeScheduleOrphanTest extends ScheduleFixture {
     }
 
     assertThat(releaseWorkflow(workflowId)).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing takes back the signals of an orphan of format version 1",
+      withExceptions = AssertionError.class)
+  void signalOfATerminatedOrphanIsLate() {
+    createSchedule(Duration.ofMinutes(1), SCHEDULE_OVERLAP_POLICY_SKIP);
+
+    releaseWorkflow(rollBackFirstStart());
+
+    assertThat(listLateSignalIds(central)).hasSize(1);
   }
 
   @Test
