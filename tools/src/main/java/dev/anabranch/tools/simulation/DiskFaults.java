@@ -163,6 +163,10 @@ final class DiskFaults {
             .filter(name -> !name.equals(site))
             .toList();
     for (WorkflowTree tree : scenario.getLedger().getTrees()) {
+      if (tree.getBranchSwitches(site).stream()
+          .anyMatch(branchSwitch -> branchSwitch.timeNanos() >= copyNanos)) {
+        return true;
+      }
       for (StoredTransition transition : tree.getTransitions()) {
         boolean isLost =
             transition.isStoredAt(site) && !transition.wasStoredBefore(site, copyNanos);

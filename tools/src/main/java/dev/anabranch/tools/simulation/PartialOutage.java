@@ -63,6 +63,7 @@ final class PartialOutage {
     if (survivors.size() < scenario.getSites().size()
         && DeploymentGenerator.hasSmallLogLimit(options)) {
       scenario.runFor(LOG_OVERFLOW_TIME);
+      new SnapshotSourceLoss(scenario, survivors, coverage).interruptSnapshot(namespaces);
     }
     scenario.healFaults();
   }

@@ -1,0 +1,104 @@
+package dev.anabranch.tools.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Kills a site while it sends a snapshot to one that returns from an outage. It is then retired and
+ * started empty, unless that would lose a transition or a rollback record.
+ *
+ * @param survivors the sites that have kept running
+ */
+record SnapshotSourceLoss(Scenario scenario, List<SimulatedSite> survivors, Coverage coverage) {
+  private static final String SNAPSHOT_READS = "anabranch.replication.snapshot.reads";
+  private static final Duration PAGE_DELAY = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LEASE_EXPIRY = Duration.ofSeconds(10);
+
+  void interruptSnapshot(List<String> namespaces) {
+    Map<SimulatedSite, Long> readCounts =
+        Maps.toMap(survivors, site -> site.getCounterTotal(SNAPSHOT_READS));
+    Predicate<SimulatedSite> isSource =
+        site -> site.getCounterTotal(SNAPSHOT_READS) > requireNonNull(readCounts.get(site));
+    scenario.healFaults();
+    NetworkFault delay =
+        scenario
+            .getNetwork()
+            .delayFrames(
+                Route.matchClass(TrafficClass.BULK).and(Route::isBetweenSites), PAGE_DELAY);
+    if (!scenario.tryWaitUntil(TIMEOUT, () -> survivors.stream().anyMatch(isSource))) {
+      return;
+    }
+    SimulatedSite source = survivors.stream().filter(isSource).findFirst().orElseThrow();
+    scenario.runFor(PAGE_DELAY.multipliedBy(3).dividedBy(2));
+    source.killNodes();
+    delay.heal();
+    coverage.addCount("outage.snapshot-source-killed", 1);
+    scenario.runFor(LEASE_EXPIRY);
+
+    SimulatedSite successor =
+        survivors.stream().filter(site -> !site.equals(source)).findFirst().orElseThrow();
+    if (isReplaceable(source) && tryRetireSite(source, successor, namespaces)) {
+      coverage.addCount("outage.snapshot-source-retired", 1);
+      scenario.runFor(LEASE_EXPIRY);
+      source.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+      source.expectSecondFounding();
+      scenario.healFaults();
+      scenario.runFor(TIMEOUT);
+    }
+  }
+
+  private boolean isReplaceable(SimulatedSite source) {
+    return scenario.getLedger().getTrees().stream()
+            .allMatch(tree -> tree.getBranchSwitches(source.getName()).isEmpty())
+        && scenario.getLedger().getTrees().stream()
+            .flatMap(tree -> tree.getTransitions().stream())
+            .filter(transition -> transition.isStoredAt(source.getName()))
+            .allMatch(
+                transition ->
+                    scenario.getSites().stream()
+                        .anyMatch(
+                            site -> !site.equals(source) && transition.isStoredAt(site.getName())));
+  }
+
+  /**
+   * Fails if the global group still waits for {@code source}, because the returning site has only
+   * just joined it.
+   */
+  private boolean tryRetireSite(
+      SimulatedSite source, SimulatedSite successor, List<String> namespaces) {
+    try {
+      for (String namespace : namespaces) {
+        successor
+            .getClient()
+            .callOnce(
+                AdminServiceGrpc.getFailoverNamespaceMethod(),
+                scenario
+                    .getContext(namespace)
+                    .requests()
+                    .createFailover(successor.getName(), /* isForced= */ true));
+      }
+      successor
+          .getClient()
+          .callOnce(
+              AdminServiceGrpc.getRetireSiteMethod(),
+              RetireSiteRequest.newBuilder().setSite(source.getName()).build());
+      return true;
+    } catch (ApiException _) {
+      return false;
+    }
+  }
+}
