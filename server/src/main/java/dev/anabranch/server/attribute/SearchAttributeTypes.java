@@ -153,7 +153,7 @@ public final class SearchAttributeTypes {
 
   private static void checkDivision(String division) {
     checkKeyPart(DIVISION, division);
-    if (isServerDivision(division)) {
+    if (division.startsWith(SERVER_DIVISION_PREFIX)) {
       throw Errors.createInvalidArgument(
           "%s '%s' is reserved: only the server sets values that start with '%s'.",
           DIVISION, division, SERVER_DIVISION_PREFIX);
@@ -174,10 +174,5 @@ public final class SearchAttributeTypes {
     return payload.toBuilder()
         .putMetadata("type", ByteString.copyFromUtf8(formatType(type)))
         .build();
-  }
-
-  /** Returns whether {@code division} holds hidden runs of the server. */
-  public static boolean isServerDivision(String division) {
-    return division.startsWith(SERVER_DIVISION_PREFIX);
   }
 }

@@ -22,13 +22,16 @@ import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Lists and counts standalone activities, whose runs form a division of the visibility index. */
 final class ActivityIndex {
   private static final String DIVISION = "TemporalActivity";
-  private static final Pattern WITHOUT_CONDITION =
-      Pattern.compile("\\s*(?:$|(?:ORDER|GROUP)\\s+BY\\b)", Pattern.CASE_INSENSITIVE);
+
+  /** A quote follows these words if they are inside a string. */
+  private static final Pattern FINAL_CLAUSE =
+      Pattern.compile("\\b(?:ORDER|GROUP)\\s+BY\\b[^'\"]{0,100}+$", Pattern.CASE_INSENSITIVE);
 
   private final ServerCalls calls;
 
@@ -89,10 +92,16 @@ final class ActivityIndex {
         .thenApply(ActivityIndex::convertCounts);
   }
 
-  /** The division applies to the whole query, so an {@code OR} in it needs no parentheses. */
   private static String restrictQuery(String query) {
-    String separator = WITHOUT_CONDITION.matcher(query).lookingAt() ? " " : " AND ";
-    return "%s = '%s'%s%s".formatted(SearchAttributeTypes.DIVISION, DIVISION, separator, query);
+    Matcher clause = FINAL_CLAUSE.matcher(query);
+    int clauseIndex = clause.find() ? clause.start() : query.length();
+    String condition = query.substring(0, clauseIndex);
+    return "%s = '%s'%s %s"
+        .formatted(
+            SearchAttributeTypes.DIVISION,
+            DIVISION,
+            condition.isBlank() ? "" : " AND (" + condition + ")",
+            query.substring(clauseIndex));
   }
 
   private static CountActivityExecutionsResponse convertCounts(

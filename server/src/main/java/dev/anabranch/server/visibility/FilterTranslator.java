@@ -102,11 +102,8 @@ final class FilterTranslator {
       }
       divisionOperandCount += divisionConditionCount > earlierConditionCount ? 1 : 0;
     }
-    // The other side of such an OR would match runs of every division. The server puts its own
-    // division before a user's condition, and means it for all of that.
-    if (!isConjunction
-        && divisionOperandCount == 1
-        && !SearchAttributeTypes.isServerDivision(division)) {
+    // The other side of such an OR would match runs of every division.
+    if (!isConjunction && divisionOperandCount == 1) {
       throw createDivisionError();
     }
     return operands;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -105,7 +107,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
         history.size());
   }
 
-  /** Returns whether a branch that won during the call has the task's start and this result. */
+  /** Returns whether a branch that won during the call ends the task's attempt with this result. */
   private boolean isRetryOfStoredResult(
       CallRecord call, RespondActivityTaskCompletedRequest request) {
     TaskToken token = PartitionRows.parseRow(TaskToken.parser(), request.getTaskToken());
@@ -117,10 +119,9 @@ final class WinningBranchDispatchInvariant implements Invariant {
             .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
             .toList();
     return start != null
-        && tree.getTransitions().stream()
-            .filter(transition -> transition.descendsFrom(start))
-            .filter(transition -> tips.stream().anyMatch(tip -> tip.descendsFrom(transition)))
-            .flatMap(transition -> transition.getRecords().stream())
+        && tips.stream()
+            .filter(tip -> tip.descendsFrom(start))
+            .flatMap(tip -> streamAttemptRecords(tip, start, token.getScheduledEventId()))
             .map(
                 record ->
                     StoredTransition.getRecordedEvent(record)
@@ -129,6 +130,19 @@ final class WinningBranchDispatchInvariant implements Invariant {
                 completion ->
                     completion.getScheduledEventId() == token.getScheduledEventId()
                         && completion.getResult().equals(request.getResult()));
+  }
+
+  /** Returns the records from an attempt's start until another attempt or run begins. */
+  private static Stream<TransitionRecord> streamAttemptRecords(
+      StoredTransition tip, StoredTransition start, long scheduledEventId) {
+    Predicate<TransitionRecord> startsAttempt =
+        record -> record.getActivityAttemptStarted().getScheduledEventId() == scheduledEventId;
+    return tip.getBranch().stream()
+        .filter(transition -> transition.descendsFrom(start))
+        .flatMap(transition -> transition.getRecords().stream())
+        .dropWhile(startsAttempt.negate())
+        .skip(1)
+        .takeWhile(record -> !record.hasRunStarted() && !startsAttempt.test(record));
   }
 
   /** An accepted completion extends the branch that started its task. A by-ID token has none. */

@@ -69,6 +69,7 @@ final class VisibilityScenarioTest {
             "IN ('billing', 'customs')",
             "= 'billing' OR TemporalNamespaceDivision IS NULL",
             "= 'billing' OR WorkflowId = 'shipment'",
+            "= 'TemporalScheduler' OR WorkflowId = 'shipment'",
             "IS NULL OR WorkflowId = 'other'")) {
       assertThatThrownBy(() -> countRuns(client, "TemporalNamespaceDivision " + condition))
           .hasMessageContaining("supports only IS NULL");
