@@ -12,4 +12,7 @@ Only the importer's list of voters counts, so the founders need no further agree
 
 **Test:** `RestoreFoundingTest.restoreProceedsWithoutASiteThatIsRetired`.
 
+**Regression (l-4):** A tester (a model) returned the given-up site with its disks, and its old replica halted the restored voters. The
+[lineage of the global group](old-disk-joins-restored-site.md) keeps it out (`siteThatWasGivenUpStaysOutIfItReturnsWithItsDisks`).
+
 **Cost:** The retirement itself still needs 60 s of silence after the founding, so the command must be repeated.

@@ -130,7 +130,7 @@ class RestoreFoundingTest {
             scenario.getRequests().createFailover("central", /* isForced= */ true));
     assertThat(tryRetireSite(central, lostSiteName)).isTrue();
 
-    assertWorkflowsAcceptSignals(scenario);
+    assertWorkflowsAcceptSignals(scenario, central);
     lostSite.startNodes();
     scenario.runFor(RESTORE_DURATION.multipliedBy(2));
     assertThat(lostSite.getClient().describeNamespace().getLease().getGrantCount()).isEqualTo(9);
@@ -316,6 +316,34 @@ class RestoreFoundingTest {
   }
 
   @Test
+  void siteThatWasGivenUpStaysOutIfItReturnsWithItsDisks() throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    raiseTerms(scenario);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite west = scenario.getSite("west");
+    SimulatedBackup backup = createBackup(east);
+    List<VirtualDisk.Image> images = west.copyDisks();
+    scenario.loseAllSites();
+    backup.restoreSite(east, THREE_SITES, true);
+    scenario.getSite("central").startNodes();
+    scenario.runFor(RESTORE_DURATION);
+    assertThat(tryRetireSite(east, "west")).isFalse();
+    scenario.runFor(RESTORE_DURATION.multipliedBy(3));
+    assertThat(tryRetireSite(east, "west")).isTrue();
+
+    west.restoreDisks(images, /* hasRestoredOption= */ false);
+    scenario.runFor(RESTORE_DURATION.multipliedBy(3));
+
+    assertThat(
+            requireNonNull(east.getNodes().getFirst().findNode())
+                .getMembership()
+                .getTopology()
+                .getGlobalVoters())
+        .hasSize(6);
+    assertWorkflowsAcceptSignals(scenario);
+  }
+
+  @Test
   void restoreOfEverySiteNeedsTheNamespaces() throws IOException {
     Scenario scenario = startWithWorkflows(THREE_SITES);
     SimulatedSite central = scenario.getSite("central");
@@ -414,15 +442,11 @@ class RestoreFoundingTest {
   }
 
   private static void assertWorkflowsAcceptSignals(Scenario scenario) {
-    String activeSite =
-        scenario.getSites().stream()
-            .filter(site -> site.getNodes().getFirst().isReady())
-            .findFirst()
-            .orElseThrow()
-            .getClient()
-            .describeNamespace()
-            .getNamespace()
-            .getActiveSite();
+    assertWorkflowsAcceptSignals(scenario, scenario.getSite("east"));
+  }
+
+  private static void assertWorkflowsAcceptSignals(Scenario scenario, SimulatedSite observer) {
+    String activeSite = observer.getClient().describeNamespace().getNamespace().getActiveSite();
     WORKFLOW_IDS.forEach(
         id -> scenario.getSite(activeSite).getClient().signalWorkflow(id, "departed"));
   }
