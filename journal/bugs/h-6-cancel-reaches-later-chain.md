@@ -19,3 +19,7 @@ without a run ID gets its reply only once the effect is confirmed, so a repetiti
 **Cost:** A second round trip for the reply to such a cancellation.
 
 **Open:** Tails of 0.2.0, and [a standby that had no lease](unconfirmed-messages-with-two-sites.md).
+
+**Regression (k-4):** The delayed reply first covered a parent's cancellation of its child too. The child's result could overtake it, and the
+Go SDK then refused to reuse the child's ID (found by an independent tester, a model). Such a cancellation reaches only a child of its sender,
+and is answered at once again: `UnconfirmedMessageScenarioTest.parentLearnsOfTheCancellationOfItsChildAtOnce`.

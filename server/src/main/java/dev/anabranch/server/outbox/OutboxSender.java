@@ -238,13 +238,15 @@ final class OutboxSender {
 
   /**
    * A message whose effect rolls back is delivered again. A cancellation without a run ID can then
-   * reach a later chain, so its sender must not have been told that it is done.
+   * reach a later chain, so its sender must not have been told that it is done. That of a child
+   * reaches no other chain, and the Go SDK needs its reply before the child's result.
    */
   private CompletableFuture<Void> recordUnconfirmedReply(
       WorkflowMessage message, MessageReply reply) {
     boolean cancelsAnyChain =
         message.getRequestEvent().hasWorkflowExecutionCancelRequestedEventAttributes()
-            && message.getTarget().getRunId().isEmpty();
+            && message.getTarget().getRunId().isEmpty()
+            && !message.getChildOnly();
     return message.getInitiatedEventId() == 0 || (cancelsAnyChain && requiresConfirmation(message))
         ? completedFuture(null)
         : updateSender(decision -> Outbox.recordReply(decision, message, reply));

@@ -116,6 +116,21 @@ final class UnconfirmedMessageScenarioTest {
   }
 
   @Test
+  void parentLearnsOfTheCancellationOfItsChildAtOnce() {
+    leaders.holdReplicationOf(targetId);
+    Command.Builder cancellation = ManualTasks.createCancellation(targetId).toBuilder();
+    cancellation
+        .getRequestCancelExternalWorkflowExecutionCommandAttributesBuilder()
+        .setChildWorkflowOnly(true);
+
+    completeTask(
+        east, "sender", List.of(createChildStart(targetId, "child"), cancellation.build()));
+
+    east.awaitEvents(
+        senderId, EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED, 1);
+  }
+
+  @Test
   void childOfAStrandedParentGetsNoTask() {
     leaders.holdReplicationOf(senderId);
     completeTask(east, "sender", List.of(createChildStart(targetId, "child")));
