@@ -24,3 +24,6 @@ close gives the next task both the update and the signal.
 
 **Exception:** A signal that reopens a run arrives in one task with the updates that had found the run closed. A task without the
 signal would close the run again.
+
+**Regression (k-5):** A termination behind a held signal waited for a worker too (the same tester). A pass that finds one now holds nothing:
+`RepeatedUpdateTest.terminationBehindAnUpdateAndSignalsNeedsNoWorker`.

@@ -1,6 +1,7 @@
 package dev.anabranch.engine.reconciliation;
 
 import com.google.common.collect.Iterables;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.update.Updates;
@@ -45,6 +46,15 @@ public final class HeldInputs {
                 .anyMatch(update -> update.hasReinjection() && !update.getDelivered())
             && commands.stream().noneMatch(HeldInputs::closesRun);
     return !Runs.hasStartedTask(run) || failsTask || awaitsNextTask;
+  }
+
+  /**
+   * Returns whether {@code input} ends the open run, which then needs no worker for its updates.
+   */
+  public static boolean terminatesRun(WorkflowState state, WorkflowInput input) {
+    return input.getEvent().hasWorkflowExecutionTerminatedEventAttributes()
+        && Runs.isOpen(state.getRun())
+        && InputIds.isForRun(input.getReceipt(), state.getRun());
   }
 
   private static boolean isSignalOrCancel(HistoryEvent event) {

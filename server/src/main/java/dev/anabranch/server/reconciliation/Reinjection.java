@@ -53,6 +53,7 @@ final class Reinjection {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private BiPredicate<WorkflowState, WorkflowInput> staysPending = HeldInputs::awaitsUpdates;
   private boolean endsAfterFirstPage;
+  private boolean hasFoundTermination;
   private @Nullable RunHistory history;
   private @Nullable WorkflowInput cursor;
   private boolean hasRemainingRows;
@@ -184,11 +185,20 @@ final class Reinjection {
     boolean hasSwitched = !entry.getTree().getWinningBranch().contains(knownTipId);
     knownTipId = entry.getTree().getWinningTipId();
     if (hasSwitched) {
-      cursor = null;
-      hasRemainingRows = false;
-      return entry.awaitCommit().thenApply(_ -> true);
+      return restartPass(entry);
     }
     List<WorkflowInput> absentInputs = deletePresentRows(entry, lookup, page.inputs());
+    if (!endsAfterFirstPage
+        && !hasFoundTermination
+        && absentInputs.stream()
+            .anyMatch(input -> HeldInputs.terminatesRun(entry.getState(), input))) {
+      // A termination must not wait for a worker, so neither can the inputs before it.
+      hasFoundTermination = true;
+      staysPending = (_, _) -> false;
+      if (hasRemainingRows) {
+        return restartPass(entry);
+      }
+    }
     // After one row is skipped, re-injecting a later one would change the order.
     hasRemainingRows |=
         !absentInputs.isEmpty()
@@ -211,6 +221,12 @@ final class Reinjection {
     }
     cursor = page.inputs().getLast();
     return decision.thenApply(_ -> true);
+  }
+
+  private CompletableFuture<Boolean> restartPass(WorkflowEntry entry) {
+    cursor = null;
+    hasRemainingRows = false;
+    return entry.awaitCommit().thenApply(_ -> true);
   }
 
   /** Deletes the rows of the inputs that the winning branch has, and returns the other inputs. */

@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.invariant;
 import static com.google.common.base.Verify.verify;
 
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -18,6 +19,22 @@ final class UpdateOrderInvariant implements Invariant {
   @Override
   public void checkFinalState(FinalState state) {
     state.trees().forEach(UpdateOrderInvariant::checkTree);
+  }
+
+  /** The signals before a pending termination of the chain do not wait. */
+  private static boolean precedesTermination(WorkflowTree tree, StoredTransition transition) {
+    RunEvent lastEvent = transition.findEventBefore(0);
+    return lastEvent != null
+        && tree.getWinningTip().getBranch().stream()
+            .filter(later -> !transition.outranks(later))
+            .flatMap(later -> later.getEvents().stream())
+            .filter(event -> event.getRunId().equals(lastEvent.getRunId()))
+            .filter(event -> event.getEvent().hasWorkflowExecutionTerminatedEventAttributes())
+            .flatMap(event -> event.getTransition().getRecords().stream())
+            .anyMatch(
+                record ->
+                    record.getEvent().hasWorkflowExecutionTerminatedEventAttributes()
+                        && record.getInput().hasOriginId());
   }
 
   private static void checkTree(WorkflowTree tree) {
@@ -51,7 +68,8 @@ final class UpdateOrderInvariant implements Invariant {
             undecidedIds.isEmpty()
                 || transition.isReset()
                 || record.hasBufferedEvent()
-                || !isReinjectedSignal(tree, record),
+                || !isReinjectedSignal(tree, record)
+                || precedesTermination(tree, transition),
             "%s re-injects %s before the workflow has got the updates %s",
             transition,
             record.getInput().getInputId(),

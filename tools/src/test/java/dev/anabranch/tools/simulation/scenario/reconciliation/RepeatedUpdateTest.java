@@ -10,11 +10,13 @@ import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -152,6 +154,23 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
 
     assertThat(listInputOutcomes(west))
         .containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED, InputOutcome.INPUT_OUTCOME_DROPPED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void terminationBehindAnUpdateAndSignalsNeedsNoWorker(int signalCount) {
+    startReplicatedWithWorker(STEPS);
+    east.holdReplication();
+    sendUpdate(east);
+    IntStream.range(0, signalCount).forEach(_ -> sendSignal(east, "tracking"));
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+
+    finishScenario();
+
+    assertThat(getEvents(central, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
+    assertThat(getSignals(central)).hasSize(signalCount + 1);
   }
 
   private UpdateWorkflowExecutionResponse sendUpdate(SimulatedSite site) {
