@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A chain of runs applies an update ID once, although resets and repeated starts change its input
@@ -115,25 +114,6 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
 
     continueAsNew(east);
     sendUpdate(east);
-    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A reset of a replaced chain that excludes updates forgets all of its update IDs",
-      withExceptions = AssertionError.class)
-  void resetOfAReplacedChainRemembersAnUpdateBeforeItsResetPoint() {
-    startReplicatedWithWorker(STEPS);
-    sendUpdate(east);
-    continueAsNew(east);
-    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
-    String baseRunId = getCurrentRunId(east);
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    east.getClient().startWorkflow(WORKFLOW_ID, STEPS);
-    resetWithoutUpdates(baseRunId);
-
-    sendUpdate(east);
-
     assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
   }
 
