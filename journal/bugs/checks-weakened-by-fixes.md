@@ -4,6 +4,7 @@
 
 | Check | Change | To restore it |
 | --- | --- | --- |
+| `SiteAdditionScenarioTest`, for one site of one node | The site waits for the added one after its restart, so the probe for errors starts later | Not possible without reopening [j-4](j-4-copy-from-before-added-sites.md) |
 | `GrpcListenerTest`, `RequestLimitsTest` | No case has a message that is still too deep after it was shortened | Add one |
 
 ## Restored for the default of restarted disks

@@ -8,5 +8,6 @@
 - **Second fix:** an active site must serve, so such a site is no failover target while a site with complete data has a lease. If it takes over anyway,
   it first fetches the tails of every site that answers. With three sites, that is the tail's source whenever the active site is gone.
   The simulator now reverts a site's disks also when trees are forked, unless that destroys one of the site's rollback records.
-- **Remaining:** from the code, an active site that restarts on undetected copies stays active, and can omit a tail whose source is down.
+- **Remaining:** if the active site loses its disks too while the tail's source is down, such a site takes over without the tail (an expected failure in that test).
+  Waiting for that source in the activation was not tried. From the code, an active site that restarts on undetected copies stays active, and can omit a tail whose source is down.
 - **Cost:** a standby that restarts while an earlier active site is down serves no reads and is no failover target until that site returns or is retired.

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -62,6 +63,25 @@ class ShownTailTest extends ThreeSiteFixture {
     assertThat(error).hasMessageContaining("only an unreachable site has");
     finishScenario();
     west.getClient().failOverByForce();
+    assertThat(getSignals(west)).containsExactly(stranded);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "If no complete site has a lease, a wiped site becomes active without a stranded tail that it had shown",
+      withExceptions = AssertionError.class)
+  void siteThatBecomesActiveServesNoShorterHistory() {
+    String stranded = showTailAndWipeWest();
+    east.killNodes();
+    scenario.runFor(SETTLING_TIME);
+    central.killNodes();
+    central.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    central.startNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    west.getClient().awaitActive();
+
     assertThat(getSignals(west)).containsExactly(stranded);
   }
 
