@@ -6,7 +6,9 @@ import static com.google.common.base.Verify.verifyNotNull;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.HeartbeatDetails;
 import dev.anabranch.server.store.PartitionTable;
@@ -102,12 +104,27 @@ public final class TransitionLedger {
     return row.transition();
   }
 
-  /** {@code StateFoldInvariant} checks that no state lacks the details of a heartbeat. */
   private static boolean isOtherForm(StoredTransition original, Transition copy) {
     Transition expected = original.getTransition();
     return copy.getHeartbeatDetailsRemoved()
-        ? copy.equals(HeartbeatDetails.removeDetails(expected))
+        ? copy.equals(HeartbeatDetails.removeDetails(expected)) && isSuperseded(original)
         : expected.equals(original.getTree().restoreParent(copy));
+  }
+
+  /** Returns whether {@code heartbeat} has won, and the winning state does not depend on it. */
+  private static boolean isSuperseded(StoredTransition heartbeat) {
+    List<StoredTransition> branch = heartbeat.getTree().getWinningTip().getBranch();
+    WorkflowState expected = WorkflowState.getDefaultInstance();
+    WorkflowState actual = expected;
+    for (StoredTransition stored : branch) {
+      Transition transition = stored.getTransition();
+      expected = TransitionApplier.apply(expected, transition);
+      actual =
+          TransitionApplier.apply(
+              actual,
+              stored.equals(heartbeat) ? HeartbeatDetails.removeDetails(transition) : transition);
+    }
+    return branch.contains(heartbeat) && actual.equals(expected);
   }
 
   /**
