@@ -104,7 +104,7 @@ final class Reinjection {
             pendingInputs,
             snapshot.key(),
             snapshot.state().getTipId(),
-            (_, _, _) -> completedFuture(null));
+            (_, _, _) -> CompletableFuture.allOf());
     reinjection.staysPending = staysPending;
     reinjection.endsAfterFirstPage = true;
     reinjection.processNextPage(completedFuture(null));
