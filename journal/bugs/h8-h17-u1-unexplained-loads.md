@@ -24,3 +24,4 @@ H8 has since [been explained](h8-malloc-arenas.md). These ran once each, on four
 | U4, H9 | `check --scenario overload`, nine nodes, beside two other jobs on the same cores | Passed, with no failover or eviction. Throughput under overload was 77% of its peak, at least 58%. Steps took up to 50 s, and the load counted 11,134 repeated steps, which was not diagnosed. The step timeout is 30 s |
 | H17 | `check --scenario stranded-storm --nodes 1`, heaps of 1 GiB, forks of up to 40,000 events | Passed. Reconciliation took 33 s. Live p99 rose from 74 and 298 ms to 232 and 446 ms |
 | H9, U3 | `check --scenario slow-node`, nine nodes, beside another job on the same cores | **Failed:** the node with a slow CPU was not evicted. All promises held, and no healthy node was evicted. Step p99 was 5 s before any fault, and single steps took up to 128 s |
+| H9 | The same without the other job, while builds at idle priority filled the cores | **Failed** at another point: the node with a slow network was evicted, and had not returned 180 s after the fault. Steps continued at a p99 of 114 ms during the fault. Not diagnosed. Where nodes share cores, an evicted one sees its peers as other processes, which can keep it evicted |
