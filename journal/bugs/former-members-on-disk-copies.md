@@ -9,6 +9,7 @@
   votes for no log without it. A restarted voter counts in an election without proof only after 2 s.
 - **Tests.** `MemberChangeTest`: `keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne`, `keepsFormerOnlyVoterOnDiskCopyFromElectingItself` and
   `keepsWipedFoundersFromElectingOutdatedOne`. `ReturningNodeTest.foundersOnDiskCopiesJoinTheSiteThatLivesOnOtherNodes`.
+  `MajorityReplacement` does the same in every fifth seed of the random simulator.
 - **Cost.** A group of which a majority has restarted elects its leader 2 s after the start, also with one node. Each leader sends two messages a second to each former voter.
 - **Rejected.** Keeping `created_empty` on the founders of a wiped site. The rebuild of two lost sites would then need `--accept-data-loss`, although their data is gone in any case.
 

@@ -36,6 +36,7 @@ public final class RandomSimulation {
   private static final Duration SHORT_RETRY_PERIOD = Duration.ofSeconds(6);
 
   /** A seed with bursts costs several times as much as one without. */
+  private static final int SEEDS_PER_REPLACEMENT_SEED = 5;
   private static final int SEEDS_PER_BURST_SEED = 8;
 
   private final VirtualEnvironment environment;
@@ -123,6 +124,9 @@ public final class RandomSimulation {
 
     faults.stop();
     workloads.forEach(Workload::stop);
+    if (options.seed() % SEEDS_PER_REPLACEMENT_SEED == 0) {
+      new MajorityReplacement(scenario, coverage).replaceNodes();
+    }
     if (random.nextInt(3) == 0) {
       new PartialOutage(scenario, coverage).checkProgress(namespaces, options);
     }
