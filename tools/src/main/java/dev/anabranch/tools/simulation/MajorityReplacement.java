@@ -52,7 +52,9 @@ final class MajorityReplacement {
     scenario.runFor(SETTLING_TIME);
     scenario.waitUntil(
         "recovery of all replicas",
-        () -> scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered) && site.getNodes().stream().allMatch(SimulatedNode::isReady));
+        () ->
+            scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered)
+                && site.getNodes().stream().allMatch(SimulatedNode::isReady));
     scenario.runFor(SETTLING_TIME);
     List<SimulatedNode> oldNodes = site.getNodes();
     List<SimulatedNode> restartedNodes = new ArrayList<>(oldNodes);

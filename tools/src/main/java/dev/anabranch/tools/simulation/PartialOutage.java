@@ -42,11 +42,15 @@ final class PartialOutage {
   private final SplittableRandom random;
   private final List<SimulatedSite> survivors;
 
+  /** A site whose lost node held no replica resumes, and its namespaces stay there. */
+  private final List<SimulatedSite> reachableSites;
+
   PartialOutage(Scenario scenario, Coverage coverage) {
     this.scenario = scenario;
     this.coverage = coverage;
     this.random = scenario.getScheduler().splitRandom();
     this.survivors = new ArrayList<>(scenario.getSites());
+    this.reachableSites = new ArrayList<>(scenario.getSites());
   }
 
   /** Call it when all other faults have just ended. It restarts the nodes before it returns. */
@@ -83,6 +87,7 @@ final class PartialOutage {
       awaitRecovery();
     }
     // A restart that an earlier fault has scheduled must not end the outage.
+    reachableSites.remove(site);
     site.isolate();
     site.cutPower();
     coverage.addCount("outage.site", 1);
@@ -178,7 +183,7 @@ final class PartialOutage {
         throw scenario.createFailure(
             "PartialOutage: %s has not completed after %s".formatted(workflowId, TIMEOUT));
       }
-      for (SimulatedSite site : survivors) {
+      for (SimulatedSite site : reachableSites) {
         ApiChannel channel = site.getClient().getChannel();
         channel.sendCall(
             WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start, RETRY_INTERVAL);

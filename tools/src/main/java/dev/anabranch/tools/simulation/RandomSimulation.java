@@ -37,6 +37,7 @@ public final class RandomSimulation {
 
   /** A seed with bursts costs several times as much as one without. */
   private static final int SEEDS_PER_REPLACEMENT_SEED = 5;
+
   private static final int SEEDS_PER_BURST_SEED = 8;
 
   private final VirtualEnvironment environment;
