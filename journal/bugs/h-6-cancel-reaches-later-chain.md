@@ -16,6 +16,9 @@ without a run ID gets its reply only once the effect is confirmed, so a repetiti
 
 **Test:** `UnconfirmedMessageScenarioTest`. The scripts wait for a delivery while replication is held, which no longer happens.
 
+A cancellation that is still waiting when its site fails is first sent when the tail arrives, and goes to the chain that is open then. Its sender
+has not finished, so that is a late delivery and no repetition.
+
 **Cost:** A second round trip for the reply to such a cancellation.
 
 **Open:** Tails of 0.2.0, and [a standby that had no lease](unconfirmed-messages-with-two-sites.md).
