@@ -5,6 +5,7 @@
 | Check | Change | To restore it |
 | --- | --- | --- |
 | `SiteAdditionScenarioTest`, for one site of one node | The site waits for the added one after its restart, so the probe for errors starts later | Not possible without reopening [j-4](j-4-copy-from-before-added-sites.md) |
+| `ReturningNodeTest.nodesOfASecondFoundingHaltWhenTheyReachTheSite` | It clears the site's records of leaders and entries, because it founds the site twice on purpose. Before, it passed only while no terms collided | Not possible while a second founding is; `isolatedEmptyFoundersFoundNoSecondSite` is expected to fail |
 | `GrpcListenerTest`, `RequestLimitsTest` | No case has a message that is still too deep after it was shortened | Add one |
 
 ## Restored for the default of restarted disks
