@@ -59,7 +59,8 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
 
   /**
    * Buffers the action of each orphan whose trigger or backfill was rolled back under format
-   * version 2, unless its client has repeated the request.
+   * version 2, unless its client has repeated the request. Also buffers a missed time under {@code
+   * AllowAll}.
    */
   void bufferOrphanedActions() {
     for (ChildOrphaned orphan : decision.getState().getOrphanedChildrenList()) {
@@ -76,8 +77,26 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
             ScheduleActions.getDelayedPolicy(
                 schedule, action.getOverlapPolicy(), action.getDueTimeMillis()),
             requestId);
+      } else if (isMissedTime(action) && matchesDefinition(orphan)) {
+        schedule.bufferAction(
+            action.getNominalTimeMillis(),
+            action.getDueTimeMillis(),
+            action.getOverlapPolicy(),
+            "");
       }
     }
+  }
+
+  /** Returns whether this branch has passed a regular time that its definition lets start. */
+  private boolean isMissedTime(ScheduledAction action) {
+    long nominalTimeMillis = action.getNominalTimeMillis();
+    return action.getManualRequestId().isEmpty()
+        && action.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
+        && schedule.getDefinition().getSchedule().getPolicies().getOverlapPolicy()
+            == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
+        && schedule.isEnabled()
+        && !ScheduleActions.isPending(schedule, action)
+        && schedule.getTimes().getNextTime(nominalTimeMillis - 1) == nominalTimeMillis;
   }
 
   /** Counts and adopts each orphan that has run to its end, whatever the overlap policy says. */

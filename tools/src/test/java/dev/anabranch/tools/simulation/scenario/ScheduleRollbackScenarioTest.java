@@ -236,6 +236,24 @@ final class ScheduleRollbackScenarioTest {
   }
 
   @Test
+  void workflowsUnderAllowAllContinueAlthoughTheWinnerHasMissedTheirTimes() {
+    var schedule =
+        createDefinition(scenario, ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL);
+    schedule.getPoliciesBuilder().setCatchupWindow(Durations.fromSeconds(10));
+    createSchedule(scenario, schedule);
+    scenario.awaitReplication();
+    cutReplication();
+    scenario.runFor(Duration.ofSeconds(20));
+
+    west.failOverByForce();
+    reconcileSites();
+
+    assertThat(west.listRuns())
+        .isNotEmpty()
+        .noneMatch(run -> run.getStatus() == WORKFLOW_EXECUTION_STATUS_TERMINATED);
+  }
+
+  @Test
   void strandedPauseAndUpdateAreReinjected() {
     strandEdits(
         () -> {

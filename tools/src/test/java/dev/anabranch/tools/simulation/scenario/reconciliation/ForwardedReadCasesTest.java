@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client of a site that forwards writes is not told that its own write is missing. */
 class ForwardedReadCasesTest extends ThreeSiteFixture {
@@ -37,6 +38,30 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
   }
 
   /** An SDK's update of a schedule writes back the description, including its paused state. */
+  @Test
+  @ExpectedToFail(value = "Only the active site describes it", withExceptions = ApiException.class)
+  void lastSiteDescribesASchedule() {
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getCreateScheduleMethod(),
+            scenario
+                .getRequests()
+                .createSchedule("nightly", Payloads.getDefaultInstance(), Duration.ofDays(1), 1));
+    scenario.awaitReplication();
+    east.killNodes();
+    central.killNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+    var request =
+        DescribeScheduleRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setScheduleId("nightly");
+
+    var description =
+        west.getClient().callOnce(WorkflowServiceGrpc.getDescribeScheduleMethod(), request.build());
+
+    assertThat(description.hasSchedule()).isTrue();
+  }
+
   @Test
   void descriptionOfAScheduleShowsAnAcknowledgedPause() {
     ScenarioClient client = west.getClient();
