@@ -123,13 +123,13 @@ public final class BatchStep implements JobStep {
   /** As in Temporal, a run that is gone counts as completed. */
   private CompletableFuture<Outcome> applyToTarget(Job job, BatchTarget target, long cutoffMillis) {
     StartBatchOperationRequest batch = job.definition().getBatch();
-    String requestId = deriveRequestId(job, target);
+    BatchOperations operations = new BatchOperations(calls, batch);
     return new BatchTargets(calls, batch)
         .resolveTarget(target, cutoffMillis)
         .thenCompose(
             run ->
-                new BatchOperations(calls, batch)
-                    .applyToTarget(run, requestId)
+                resolveRequestId(job, target, cutoffMillis)
+                    .thenCompose(requestId -> operations.applyToTarget(run, requestId))
                     .thenApply(_ -> true))
         .thenApply(_ -> Outcome.COMPLETED)
         .exceptionally(
@@ -140,6 +140,25 @@ public final class BatchStep implements JobStep {
               }
               return error.getCode() == Code.NOT_FOUND ? Outcome.COMPLETED : Outcome.FAILED;
             });
+  }
+
+  /**
+   * A job from before format version 3 derives request IDs from run IDs. A repeated page can select
+   * a successor, which therefore gets the request ID of the run that was open at the cutoff.
+   */
+  private CompletableFuture<String> resolveRequestId(
+      Job job, BatchTarget target, long cutoffMillis) {
+    StartBatchOperationRequest batch = job.definition().getBatch();
+    WorkflowExecution run = target.getExecution();
+    boolean usesRequestId =
+        batch.hasSignalOperation() || batch.hasCancellationOperation() || batch.hasResetOperation();
+    boolean canBeSuccessor = target.getIsOpen() && !run.getRunId().equals(target.getFirstRunId());
+    if (job.definition().getDerivesIdsFromWorkflow() || !usesRequestId || !canBeSuccessor) {
+      return CompletableFuture.completedFuture(deriveRequestId(job, target));
+    }
+    return new BatchTargets(calls, batch)
+        .readRunIdAtCutoff(run, cutoffMillis)
+        .thenApply(runId -> job.deriveRequestId(run.getWorkflowId() + "/" + runId));
   }
 
   /**

@@ -19,6 +19,7 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +110,30 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
   }
 
   /**
+   * Returns the ID of the last run of the workflow of {@code run} that had started at {@code
+   * cutoffMillis}, or the ID of {@code run} if that one has been deleted.
+   */
+  CompletableFuture<String> readRunIdAtCutoff(WorkflowExecution run, long cutoffMillis) {
+    String escapedId = run.getWorkflowId().replace("\\", "\\\\").replace("'", "\\'");
+    String query =
+        "WorkflowId = '%s' AND StartTime < '%s' ORDER BY StartTime DESC"
+            .formatted(escapedId, Instant.ofEpochMilli(cutoffMillis + 1));
+    return calls
+        .callMethod(
+            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+            ListWorkflowExecutionsRequest.newBuilder()
+                .setNamespace(batch.getNamespace())
+                .setQuery(query)
+                .setPageSize(1)
+                .build())
+        .thenApply(
+            list ->
+                list.getExecutionsCount() == 0
+                    ? run.getRunId()
+                    : list.getExecutions(0).getExecution().getRunId());
+  }
+
+  /**
    * Returns the pending targets of {@code progress}, and the next ones up to {@code pageSize}. A
    * query's page token is valid at every site.
    */
@@ -148,7 +173,7 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
         .thenApply(
             page -> {
               Stream<BatchTarget> next =
-                  page.matches().stream().map(this::selectRun).map(BatchTargets::createTarget);
+                  page.matches().stream().flatMap(this::selectRuns).map(BatchTargets::createTarget);
               return new Page(
                   Stream.concat(pending.stream(), next).toList(),
                   page.nextPageToken(),
@@ -156,11 +181,11 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
             });
   }
 
-  /** A deletion is for a run, and every other operation is for the open run of its chain. */
-  private WorkflowExecutionInfo selectRun(ChainLister.Match match) {
+  /** A deletion is for each matching run, and every other operation for the chain's open run. */
+  private Stream<WorkflowExecutionInfo> selectRuns(ChainLister.Match match) {
     return batch.hasDeletionOperation()
-        ? Objects.requireNonNullElse(match.run(), match.successor())
-        : Objects.requireNonNullElse(match.successor(), match.run());
+        ? Stream.concat(Stream.ofNullable(match.successor()), Stream.ofNullable(match.run()))
+        : Stream.of(Objects.requireNonNullElse(match.successor(), match.run()));
   }
 
   private static BatchTarget createTarget(WorkflowExecutionInfo run) {

@@ -1,0 +1,119 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Which runs a batch selects in a chain that continues after the batch's cutoff. */
+final class BatchSuccessorTest {
+  private static final String JOB_ID = "recall";
+  private static final String CALL_RATE_KEY = "anabranch.max-calls-per-second-per-node";
+  private static final ScenarioOptions OPTIONS = SMALL.withSites(List.of("east"));
+
+  /** The quote and the backslash must be escaped in a query. */
+  private static final List<String> WORKFLOW_IDS =
+      IntStream.range(0, 12).mapToObj(index -> "shipment-'\\" + index).toList();
+
+  @Test
+  void repeatedPageSignalsEachWorkflowOnceAtFormatVersion2() {
+    Scenario scenario = startAtFormatVersion2();
+    ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("recalled"));
+    StartBatchOperationRequest.Builder request = createRequest("ExecutionStatus = 'Running'");
+    request.getSignalOperationBuilder().setSignal("recalled");
+    RateLimits.setLimit(scenario, CALL_RATE_KEY, "4");
+
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(20));
+    RateLimits.setLimit(scenario, CALL_RATE_KEY, "");
+
+    awaitCompletion(client);
+    assertThat(WORKFLOW_IDS).map(workflowId -> countSignals(client, workflowId)).containsOnly(1L);
+  }
+
+  @Test
+  void batchSignalsAWorkflowThatContinuesBeforeItsPageAtFormatVersion2() {
+    Scenario scenario = startAtFormatVersion2();
+    ScenarioClient client = startWorkflows(scenario, new Step.Sleep(Duration.ofSeconds(4)));
+    StartBatchOperationRequest.Builder request =
+        createRequest("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(1);
+    request.getSignalOperationBuilder().setSignal("recalled");
+
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+
+    awaitCompletion(client);
+    assertThat(WORKFLOW_IDS).map(workflowId -> countSignals(client, workflowId)).containsOnly(1L);
+  }
+
+  @Test
+  void deletionWithoutAStatusFilterDeletesARunAndItsOpenSuccessor() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    ScenarioClient client = startWorkflows(scenario, new Step.Sleep(Duration.ofSeconds(4)));
+    StartBatchOperationRequest.Builder request =
+        createRequest("WorkflowId STARTS_WITH 'shipment-'").setMaxOperationsPerSecond(1);
+    request.getDeletionOperationBuilder();
+
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    awaitCompletion(client);
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(client.listRuns()).map(run -> run.getExecution().getWorkflowId()).isEmpty();
+  }
+
+  private static Scenario startAtFormatVersion2() {
+    return Scenario.start(
+        OPTIONS, new VirtualEnvironment(OPTIONS.seed()), FormatVersions.VERSION_2);
+  }
+
+  /** Starts workflows that continue as new after {@code firstStep}, and then stay open. */
+  private static ScenarioClient startWorkflows(Scenario scenario, Step firstStep) {
+    ScenarioClient client = scenario.getSite("east").getClient();
+    scenario.getSite("east").startWorker();
+    for (String workflowId : WORKFLOW_IDS) {
+      client.startWorkflow(
+          workflowId, firstStep, new Step.ContinueAsNew(), new Step.AwaitSignal("arrived"));
+    }
+    return client;
+  }
+
+  private static StartBatchOperationRequest.Builder createRequest(String query) {
+    return StartBatchOperationRequest.newBuilder()
+        .setNamespace(Scenario.NAMESPACE)
+        .setJobId(JOB_ID)
+        .setReason("test")
+        .setVisibilityQuery(query);
+  }
+
+  private static void awaitCompletion(ScenarioClient client) {
+    DescribeBatchOperationRequest request =
+        DescribeBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId(JOB_ID)
+            .build();
+    client.pollUntil(
+        "the completion of the batch",
+        () -> client.call(WorkflowServiceGrpc.getDescribeBatchOperationMethod(), request),
+        batch -> batch.getState() == BATCH_OPERATION_STATE_COMPLETED);
+  }
+
+  private static long countSignals(ScenarioClient client, String workflowId) {
+    return client.listRuns().stream()
+        .map(WorkflowExecutionInfo::getExecution)
+        .filter(run -> run.getWorkflowId().equals(workflowId))
+        .flatMap(run -> client.getHistory(workflowId, run.getRunId()).stream())
+        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .count();
+  }
+}
