@@ -6,7 +6,8 @@
 - **Fix.** Once the site stores the losing branch, it refuses an outcome by ID if that branch has a running attempt with the same ID and another input.
   The refusal ends with that attempt's timeout. A task token is always accepted.
 - **Failed attempt.** The first guard applied to every ID. An independent tester (a model) showed that it blocked an ID made of business data for 14 days, because an
-  encrypting codec changes the input. It now applies only to IDs of the forms that SDKs generate.
+  encrypting codec changes the input. It now applies only to IDs of the forms that SDKs generate. Another tester showed that Python's `workflow.uuid4()` is equal on
+  both branches too, so every UUID counts if no codec has encoded the input. An ID such as `step-3` is not guarded.
 - **Cost.** A report by ID on a forked workflow reads its losing branches. The winner's own report by ID is refused too, so its step can time out and run again.
 - **No fix before the tail arrives.** Take two executions: in one the old site dispatched nothing, and order B's system reports; in the other it dispatched order A,
   whose system reports. The new site receives the same calls in both, apart from an opaque result, so it accepts both or refuses both. The options are:

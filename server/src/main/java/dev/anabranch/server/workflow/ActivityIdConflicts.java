@@ -2,6 +2,8 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
 import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
@@ -20,6 +22,7 @@ import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -29,9 +32,12 @@ import java.util.regex.Pattern;
  */
 final class ActivityIdConflicts {
   private static final Pattern COUNTER = Pattern.compile("[1-9]\\d{0,8}");
-  private static final Pattern NAME_BASED_UUID =
+  private static final Pattern UUID_WITH_VERSION =
       Pattern.compile(
-          "\\p{XDigit}{8}-\\p{XDigit}{4}-3\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
+          "\\p{XDigit}{8}-\\p{XDigit}{4}-(\\d)\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
+  private static final ImmutableSet<String> PLAIN_ENCODINGS =
+      ImmutableSet.of(
+          "", "binary/null", "binary/plain", "binary/protobuf", "json/plain", "json/protobuf");
 
   private final TaskToken token;
   private final long winningInputKey;
@@ -76,14 +82,21 @@ final class ActivityIdConflicts {
   }
 
   /**
-   * The Java SDK generates name-based UUIDs, and the others count activities or events. Any other
-   * ID is the application's name for one step, even if a codec or a timestamp changes its input.
+   * The Java SDK generates name-based UUIDs, and the others count activities or events. Another
+   * UUID can be the workflow's random number or business data, so it counts only if no codec has
+   * changed the input. Any other ID is the application's name for one step.
    */
   private static boolean canBeGenerated(PendingActivity activity) {
     String activityId = activity.getAttributes().getActivityId();
-    return COUNTER.matcher(activityId).matches()
-        ? Integer.parseInt(activityId) <= activity.getScheduledEventId()
-        : NAME_BASED_UUID.matcher(activityId).matches();
+    if (COUNTER.matcher(activityId).matches()) {
+      return Integer.parseInt(activityId) <= activity.getScheduledEventId();
+    }
+    Matcher uuid = UUID_WITH_VERSION.matcher(activityId);
+    return uuid.matches()
+        && (uuid.group(1).equals("3")
+            || activity.getAttributes().getInput().getPayloadsList().stream()
+                .map(payload -> payload.getMetadataOrDefault("encoding", ByteString.EMPTY))
+                .allMatch(encoding -> PLAIN_ENCODINGS.contains(encoding.toStringUtf8())));
   }
 
   private static long readLastDeadline(

@@ -47,7 +47,13 @@ class ActivityIdConflictTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "5", "3d79a8aa-8f1d-360f-accc-a17a4b399325"})
+  @ValueSource(
+      strings = {
+        "1",
+        "5",
+        "3d79a8aa-8f1d-360f-accc-a17a4b399325",
+        "c5b96f24-d480-4f47-84f5-3cffcca46f7d"
+      })
   void resultIsRefusedByIdAndAcceptedByToken(String generatedId) {
     strandActivity(generatedId);
     ByteString token = forkAtWest("order-B");
