@@ -27,3 +27,7 @@ signal would close the run again.
 
 **Regression (k-5):** A termination behind a held signal waited for a worker too (the same tester). A pass that finds one now holds nothing:
 `RepeatedUpdateTest.terminationBehindAnUpdateAndSignalsNeedsNoWorker`.
+
+**Regression (n-1):** The buffered signal also refused a continue-as-new, which reversed the order for the usual entity workflow (found by an
+independent tester, a model). Such a completion now buffers nothing, and the held inputs go to the new run, without pacing, before the
+worker gets its response: `ReinjectionTest.heldSignalDoesNotPreventTheContinueAsNewThatFollowsItsUpdate`.

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
 
@@ -45,7 +46,14 @@ public final class HeldInputs {
             && run.getUpdatesList().stream()
                 .anyMatch(update -> update.hasReinjection() && !update.getDelivered())
             && commands.stream().noneMatch(HeldInputs::closesRun);
-    return !Runs.hasStartedTask(run) || failsTask || awaitsNextTask;
+    // The next run takes the input. A refused continue-as-new would reverse the order.
+    boolean continuesAsNew =
+        commands.stream()
+            .anyMatch(
+                command ->
+                    command.getCommandType()
+                        == CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION);
+    return !Runs.hasStartedTask(run) || failsTask || awaitsNextTask || continuesAsNew;
   }
 
   /**
@@ -66,8 +74,7 @@ public final class HeldInputs {
     return switch (command.getCommandType()) {
       case COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION,
           COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION,
-          COMMAND_TYPE_CANCEL_WORKFLOW_EXECUTION,
-          COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION ->
+          COMMAND_TYPE_CANCEL_WORKFLOW_EXECUTION ->
           true;
       default -> false;
     };

@@ -271,6 +271,20 @@ class ReinjectionTest {
   }
 
   @Test
+  void heldSignalDoesNotPreventTheContinueAsNewThatFollowsItsUpdate() {
+    TestBranch winner = reinjectUpdate();
+    loser.signal("correct address");
+    winner.startTask();
+    var signal = loser.getInputs().getLast();
+
+    assertThat(HeldInputs.outlastsCompletion(winner.getState(), signal, List.of(continueAsNew())))
+        .isTrue();
+    assertThat(
+            HeldInputs.outlastsCompletion(winner.getState(), signal, List.of(completeRun("done"))))
+        .isFalse();
+  }
+
+  @Test
   void cancelThatNamedTheBaseRunOfAResetSparesTheNewRun() {
     loser.completeTask();
     loser.terminate();

@@ -82,7 +82,19 @@ final class WorkflowTaskHandlers {
                             HeldInputs.outlastsCompletion(state, input, request.getCommandsList()))
                     .exceptionally(_ -> null))
         .thenCompose(
-            _ -> call.updateWorkflowAndAwait(next -> decideCompletion(call, next, token, request)));
+            _ -> call.updateWorkflowAndAwait(next -> decideCompletion(call, next, token, request)))
+        .thenCompose(response -> drainReleasedInputs(call).handle((_, _) -> response));
+  }
+
+  /** After a continue-as-new, the paced pass could lose the race against the new run's tasks. */
+  private static CompletableFuture<Void> drainReleasedInputs(LeaderCall call) {
+    return call.getPartition()
+        .readWorkflow(call.getKey())
+        .thenCompose(
+            snapshot ->
+                call.getPartition()
+                    .getPendingInputDrainer()
+                    .drainFirstPage(snapshot, HeldInputs::awaitsUpdates));
   }
 
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> decideCompletion(
