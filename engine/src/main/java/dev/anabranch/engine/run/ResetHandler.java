@@ -122,6 +122,12 @@ public final class ResetHandler {
       ResetWorkflowExecutionRequest request,
       ResetBase base,
       List<HistoryEvent> skippedEvents) {
+    // The updates of a retry or a cron run are not read, and must not count as applied.
+    HistoryEvent closeEvent = base.run().getCloseEvent();
+    if (!closeEvent.hasWorkflowExecutionContinuedAsNewEventAttributes()
+        && !CloseEvents.getNextRunId(closeEvent).isEmpty()) {
+      return null;
+    }
     if (includesUpdates(request)) {
       return List.of();
     }

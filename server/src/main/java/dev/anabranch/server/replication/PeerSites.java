@@ -4,7 +4,6 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.retention.AcknowledgementState;
 import java.time.Duration;
@@ -107,7 +106,7 @@ final class PeerSites {
             .orElse(AcknowledgementState.ALL_SITES);
     // To an isolated site all others seem to have fallen behind, while they fail over without id.
     return acknowledgementState == AcknowledgementState.EXCEPT_TRIMMED_SITES
-            && !isStoredAtMajority(namespaceId, id)
+            && !isStoredAtSecondSite(namespaceId, id)
         ? AcknowledgementState.PENDING
         : acknowledgementState;
   }
@@ -130,22 +129,17 @@ final class PeerSites {
     peersBySite.values().forEach(PeerSite::close);
   }
 
-  private boolean isStoredAtMajority(String namespaceId, TransitionId id) {
+  private boolean isStoredAtSecondSite(String namespaceId, TransitionId id) {
     OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
     if (log == null || !session.isStoredAt(namespaceId, session.getLocalSite())) {
       return false;
     }
-    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
-    return namespace != null
-        && SiteQuorums.isConfirmationQuorum(
-            namespace,
-            site -> {
-              PeerSite peer = peersBySite.get(site);
-              return site.equals(session.getLocalSite())
-                  || (peer != null
-                      && peer.getShipper(log).getAcknowledged().getSequence()
-                          >= id.getOriginSequence());
-            });
+    List<PeerSite> peers = listPeers(namespaceId);
+    return peers.isEmpty()
+        || peers.stream()
+            .anyMatch(
+                peer ->
+                    peer.getShipper(log).getAcknowledged().getSequence() >= id.getOriginSequence());
   }
 
   private void handleProgress(OriginLog log) {
