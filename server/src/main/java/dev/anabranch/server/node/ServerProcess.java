@@ -137,14 +137,20 @@ public final class ServerProcess implements Closeable {
 
   /** Returns once the node listens. It becomes ready later; see {@link #getReadiness}. */
   public static ServerProcess start(NodeConfig config, ServerOptions options) throws IOException {
-    return start(config, options, ServerSupervisor::haltProcess);
+    return start(config, options, ServerSupervisor::haltProcess, Closer.create());
   }
 
-  /** {@code haltHandler} is called once the node has stopped running tasks after a fatal error. */
+  /**
+   * {@code haltHandler} is called once the node has stopped running tasks after a fatal error. If
+   * that happens during the start, this can block for ever, and the caller closes {@code
+   * resources}.
+   */
   static ServerProcess start(
-      NodeConfig config, ServerOptions options, BiConsumer<String, Throwable> haltHandler)
+      NodeConfig config,
+      ServerOptions options,
+      BiConsumer<String, Throwable> haltHandler,
+      Closer resources)
       throws IOException {
-    Closer resources = Closer.create();
     try {
       return new ServerProcess(config, options, haltHandler, resources);
     } catch (IOException | RuntimeException e) {

@@ -1,18 +1,24 @@
 package dev.anabranch.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.wal.CorruptLogException;
 import dev.anabranch.server.config.NodeConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +36,7 @@ final class ServerSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSupervisor.class);
   private static final int HALT_EXIT_CODE = 70;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration HALTED_START_TIMEOUT = Duration.ofSeconds(30);
 
   /** A disk that needs more repairs than this within {@link #REPAIR_WINDOW} is failing. */
   private static final int MAX_REPAIR_COUNT = 3;
@@ -68,17 +75,24 @@ final class ServerSupervisor {
 
   private void runUntilCorruption(Consumer<ServerProcess> readinessListener) throws IOException {
     CompletableFuture<Void> corruption = new CompletableFuture<>();
+    BiConsumer<String, Throwable> haltHandler =
+        (reason, cause) -> {
+          if (isCorruption(cause)) {
+            corruption.complete(null);
+          } else {
+            haltProcess(reason, cause);
+          }
+        };
+    Closer resources = Closer.create();
     ServerProcess server =
-        ServerProcess.start(
-            config,
-            options,
-            (reason, cause) -> {
-              if (isCorruption(cause)) {
-                corruption.complete(null);
-              } else {
-                haltProcess(reason, cause);
-              }
-            });
+        awaitStart(
+            () -> ServerProcess.start(config, options, haltHandler, resources),
+            corruption,
+            HALTED_START_TIMEOUT);
+    if (server == null) {
+      closeHaltedServer(resources);
+      return;
+    }
     runningServer = server;
     CompletableFuture.anyOf(server.getReadiness(), corruption).join();
     if (!corruption.isDone()) {
@@ -88,14 +102,47 @@ final class ServerSupervisor {
     }
     corruption.join();
     runningServer = null;
-    closeHaltedServer(server);
+    closeHaltedServer(server::closeWithoutHandover);
   }
 
-  private static void closeHaltedServer(ServerProcess server) {
+  /**
+   * Returns the result of {@code start}, or null if it has not succeeded {@code timeout} after
+   * {@code halt}. The binding of a port waits for an event loop, which a halt has stopped.
+   */
+  static <T> @Nullable T awaitStart(
+      Callable<T> start, CompletableFuture<Void> halt, Duration timeout) throws IOException {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Thread.ofPlatform()
+        .name("start")
+        .start(
+            () -> {
+              try {
+                result.complete(start.call());
+              } catch (Throwable failure) {
+                result.completeExceptionally(failure);
+              }
+            });
+    CompletableFuture.anyOf(result.handle((_, _) -> true), halt).join();
+    try {
+      return Uninterruptibles.getUninterruptibly(result, timeout);
+    } catch (TimeoutException _) {
+      return null;
+    } catch (ExecutionException failure) {
+      if (halt.isDone()) {
+        return null;
+      }
+      Throwable cause = requireNonNull(failure.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    }
+  }
+
+  private static void closeHaltedServer(Closeable server) {
     FutureTask<Void> closing =
         new FutureTask<>(
             () -> {
-              server.closeWithoutHandover();
+              server.close();
               return null;
             });
     Thread.ofPlatform().name("close").daemon().start(closing);
