@@ -15,12 +15,14 @@ import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An SDK repeats a report on an activity whose reply it has not received. */
 class RetriedActivityReportTest {
@@ -99,6 +101,22 @@ class RetriedActivityReportTest {
     scenario.runFor(Duration.ofSeconds(10));
 
     assertThat(completeActivity(west, token, "receipt")).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(value = "An activity ID names no attempt", withExceptions = AssertionError.class)
+  void storedResultByIdIsAcknowledged() {
+    startActivity();
+    var method = WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod();
+    var request =
+        RespondActivityTaskCompletedByIdRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId(WORKFLOW_ID)
+            .setActivityId("1")
+            .build();
+    east.callOnce(method, request);
+
+    assertThat(getCode(east, method, request)).isEqualTo(Code.OK);
   }
 
   private ByteString startActivity() {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new active site answers to the retry of a request that is stranded at the old one. */
 class LagWindowRefusalTest extends ThreeSiteFixture {
@@ -39,6 +40,20 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
         .contains("window of the failover from east", "does not know", "can still take effect");
     finishScenario();
     assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The site cannot tell a late retry from a new signal",
+      withExceptions = AssertionError.class)
+  void lateRetryOfASignalToAStrandedStartIsNotRefused() {
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    east.getClient().sendSignal(signal);
+    west.getClient().failOverByForce();
+    scenario.runFor(Duration.ofMinutes(3));
+
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
   }
 
   @Test
