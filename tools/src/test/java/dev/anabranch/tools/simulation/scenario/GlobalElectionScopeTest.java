@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.ListNamespacesRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters of the global group are not the sites that exist. */
 class GlobalElectionScopeTest {
@@ -43,6 +47,53 @@ class GlobalElectionScopeTest {
 
     assertThat(east.describeNamespace().getDeploymentFormatVersion())
         .isEqualTo(FormatVersions.CURRENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A retired voter counts for commits, but not for elections",
+      withExceptions = AssertionError.class)
+  void namespaceThatARetiredVoterAcknowledgedSurvivesOneDiskCopy() {
+    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1));
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite central = scenario.getSite("central");
+    SimulatedSite west = scenario.getSite("west");
+    scenario.runFor(SETTLING_TIME);
+    west.cutPower();
+    scenario.runFor(SETTLING_TIME);
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("west").build());
+    west.startNodes();
+    scenario.runFor(SETTLING_TIME);
+    List<VirtualDisk.Image> images = east.copyDisks();
+    central.killNodes();
+    scenario.runFor(Duration.ofSeconds(5));
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getCreateNamespaceMethod(),
+            CreateNamespaceRequest.newBuilder()
+                .setNamespace("billing")
+                .setActiveSite("east")
+                .addSites("east")
+                .build());
+
+    west.killNodes();
+    east.restoreDisks(images, /* hasRestoredOption= */ true);
+    central.startNodes();
+    scenario.runFor(SETTLING_TIME);
+    west.startNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(
+            east.getClient()
+                .call(
+                    WorkflowServiceGrpc.getListNamespacesMethod(),
+                    ListNamespacesRequest.getDefaultInstance())
+                .getNamespacesList())
+        .extracting(namespace -> namespace.getNamespaceInfo().getName())
+        .contains("billing");
   }
 
   @Test
