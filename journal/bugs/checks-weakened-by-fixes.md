@@ -9,7 +9,6 @@
 | 15 scenario classes about orphans and unconfirmed messages, and the simulator seeds divisible by 3 | They run with `reconciliation.confirm-messages: false`, because the default no longer has their precondition. `UnconfirmedMessageScenarioTest` and the other seeds cover the default | Not needed while earlier releases and namespaces of two sites reach that code |
 | `SingleEffectInvariant`, `UpdateOrderInvariant` | The first allows a parent's signal once more at the child that replaces an orphan. The second exempts the cases that are known issues | Fix those |
 | The random simulator | Its heartbeat details are too small for `HeartbeatPurge` | Send larger ones |
-| `GrpcListenerTest`, `RequestLimitsTest` | No case has a message that is still too deep after it was shortened | Add one |
 
 ## Restored for the default of restarted disks
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
@@ -309,6 +310,25 @@ class GrpcListenerTest {
       assertThat(chain.get(70).getMessage()).matches("The server removed (10|429) nested causes.");
       assertThat(chain.getLast().getMessage()).isEqualTo("root");
     }
+  }
+
+  @Test
+  void refusesAMessageThatIsTooDeepAfterItsFailureWasShortened() {
+    dispatcher.register(
+        WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(),
+        (request, context) ->
+            completedFuture(RespondActivityTaskFailedResponse.getDefaultInstance()));
+    UnknownFieldSet nestedGroups = UnknownFieldSet.getDefaultInstance();
+    for (int depth = 0; depth <= ClientMessages.MAX_NESTING_DEPTH; depth++) {
+      var field = UnknownFieldSet.Field.newBuilder().addGroup(nestedGroups).build();
+      nestedGroups = UnknownFieldSet.newBuilder().addField(1_000, field).build();
+    }
+    var request = createNestedFailure(500).toBuilder().setUnknownFields(nestedGroups).build();
+
+    Status status = getFailure(() -> stub.respondActivityTaskFailed(request));
+
+    assertThat(status.getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    assertThat(status.getDescription()).contains("levels of nesting");
   }
 
   @Test
