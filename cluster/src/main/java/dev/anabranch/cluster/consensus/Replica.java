@@ -77,7 +77,9 @@ final class Replica {
             this::sendMessage,
             host.runtime().getClock(),
             host.runtime().getRandom(),
-            host.options().trustsDisks());
+            host.options().trustsDisks(),
+            this::allowsExclusion,
+            this::isDiskSuspect);
     replicatedLog = new RaftReplica(context);
     sessions = new SessionController(this, replicatedLog, log, replicaLoop.getListener());
     // Without a status, a node whose loop has yet to run would seem to have no recovering replica.
@@ -319,6 +321,12 @@ final class Replica {
               .clearCreatedEmpty()
               .build());
     }
+  }
+
+  /** Only the global group needs it, and runs on the witness's loop. */
+  private boolean isDiskSuspect() {
+    return lineage != null
+        && !host.witness().isAttestable(log.getHardState().getAdmittedIncarnationId());
   }
 
   /**

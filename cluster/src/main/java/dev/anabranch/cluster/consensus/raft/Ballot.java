@@ -33,8 +33,10 @@ import org.jspecify.annotations.Nullable;
  * RemovalNotices}.
  *
  * <p>In the global group, {@link ElectionScope} adds a way: all voters grant it except those of
- * retired or rebuilt sites, whose disks no longer count. It also stops a group of one site whose
- * disks can be copies from before other sites joined.
+ * rebuilt sites, whose disks are gone, and those of retired sites. A retired site can have returned
+ * and acknowledged entries, so the log must exclude its voters. A group without exclusion relies on
+ * {@code --restored} instead, and omits them unless another voter's disk is suspect. The scope also
+ * stops a group of one site whose disks can be copies from before other sites joined.
  *
  * <p>A voter whose disk hangs compares its log without storing its vote. A majority must still
  * store theirs.
@@ -46,7 +48,8 @@ final class Ballot {
   private final long startNanos;
   private final boolean isFounding;
   private final GroupMembers members;
-  private final ElectionScope scope;
+  private final ElectionScope knownScope;
+  private final boolean allowsExclusion;
   private final List<NodeId> includedVoters;
   private final Map<NodeId, VoteResponse> votes = new TreeMap<>();
 
@@ -59,7 +62,8 @@ final class Ballot {
     startNanos = context.clock().getMonotonicNanos();
     isFounding = state.getLastEntry().getTerm() == 0;
     members = context.storage().getMembers();
-    scope = isFounding ? ElectionScope.DEFAULT : state.getElectionScope();
+    knownScope = isFounding ? ElectionScope.DEFAULT : state.getElectionScope();
+    allowsExclusion = context.allowsExclusion().getAsBoolean();
     includedVoters = members.getIncludedVoters();
     addVote(candidate, state.createVote().build());
   }
@@ -99,7 +103,7 @@ final class Ballot {
 
   boolean isWon() {
     boolean mayHaveGrown =
-        scope.awaitsOtherSites()
+        knownScope.awaitsOtherSites()
             && members.getAllMembers().stream()
                 .allMatch(member -> member.site().equals(candidate.site()));
     return (!mayHaveGrown || hasAllCommittedEntries())
@@ -108,12 +112,22 @@ final class Ballot {
 
   /** Returns the members that the winner must log first, or null if they stay. */
   @Nullable GroupMembers findReducedMembers() {
+    ElectionScope scope = getScope();
     return !isWonAmongAllVoters() && scope.needsRemoval(members)
         ? scope.removeGoneVoters(members)
         : null;
   }
 
+  private ElectionScope getScope() {
+    boolean needsExclusion =
+        allowsExclusion
+            || countVotes(knownScope.listRemainingVoters(members), VoteResponse::getDiskSuspect)
+                > 0;
+    return needsExclusion ? knownScope.retainExcludedSites(members) : knownScope;
+  }
+
   private boolean isGrantedByRemainingVoters() {
+    ElectionScope scope = getScope();
     List<NodeId> remainingVoters = scope.listRemainingVoters(members);
     return scope.permitsElection(members)
         && remainingVoters.contains(candidate)

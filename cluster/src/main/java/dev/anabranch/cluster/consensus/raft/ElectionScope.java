@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.consensus.raft;
 
 import dev.anabranch.cluster.transport.NodeId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -16,6 +17,13 @@ import java.util.Set;
 public record ElectionScope(
     Set<String> retiredSites, Set<NodeId> replacedVoters, boolean awaitsOtherSites) {
   public static final ElectionScope DEFAULT = new ElectionScope(Set.of(), Set.of(), false);
+
+  /** Returns the scope without the retired sites that have a voter which can count for commits. */
+  ElectionScope retainExcludedSites(GroupMembers members) {
+    Set<String> excludedSites = new HashSet<>(retiredSites);
+    members.getIncludedVoters().forEach(voter -> excludedSites.remove(voter.site()));
+    return new ElectionScope(excludedSites, replacedVoters, awaitsOtherSites);
+  }
 
   List<NodeId> listRemainingVoters(GroupMembers members) {
     return members.voters().stream().filter(voter -> !isGone(voter)).toList();

@@ -4,6 +4,7 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -11,6 +12,8 @@ import java.util.random.RandomGenerator;
  *
  * @param sender queues a message for a peer. It can be lost, duplicated or reordered.
  * @param trustsDisks whether witnesses can end a recovery without proof
+ * @param allowsExclusion whether leaders apply {@link VoterExclusion}
+ * @param isDiskSuspect whether the disk is empty, damaged or known to be a copy
  */
 public record RaftContext(
     NodeId localNode,
@@ -19,4 +22,6 @@ public record RaftContext(
     BiConsumer<NodeId, RaftMessage.Builder> sender,
     NodeClock clock,
     RandomGenerator random,
-    boolean trustsDisks) {}
+    boolean trustsDisks,
+    BooleanSupplier allowsExclusion,
+    BooleanSupplier isDiskSuspect) {}

@@ -118,6 +118,7 @@ final class RaftState {
         .setHasAdmissionFloor(isVoteSafe && !isAttested)
         .setCreatedEmpty(storage.isCreatedEmpty())
         .setAwaitsRemovalNotice(!isVoteSafe && uptimeTicks < RemovalNotices.WAIT_TICKS)
+        .setDiskSuspect(!isVoteSafe && context.isDiskSuspect().getAsBoolean())
         .setEstablished(storage.wasAdmitted() && uptimeTicks >= ESTABLISHED_TICKS);
   }
 

@@ -123,6 +123,11 @@ public final class DiskWitness {
     return isLogDamaged;
   }
 
+  /** Returns whether nothing shows that the disk lacks records of {@code earlierIncarnationId}. */
+  public boolean isAttestable(long earlierIncarnationId) {
+    return recoveredIncarnations.isAttestable(earlierIncarnationId);
+  }
+
   /**
    * Returns the time to sync the last heartbeat, or the age of the running sync if that is longer.
    */

@@ -52,6 +52,11 @@ final class RecoveredIncarnations {
     return getAttestableIncarnations().stream().anyMatch(incarnation -> !incarnation.isTrusted);
   }
 
+  boolean isAttestable(long incarnationId) {
+    return getAttestableIncarnations().stream()
+        .anyMatch(incarnation -> incarnation.lastHeartbeat.getIncarnationId() == incarnationId);
+  }
+
   void excludeAllIncarnations() {
     excludedCount = incarnations.size();
   }

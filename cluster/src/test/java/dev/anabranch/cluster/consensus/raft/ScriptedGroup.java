@@ -71,7 +71,9 @@ final class ScriptedGroup implements NodeClock {
                     queuedMessages.add(new Envelope(index, nodes.indexOf(target), message.build())),
                 this,
                 random,
-                false));
+                false,
+                () -> true,
+                () -> false));
   }
 
   long proposeEntry(int index) {

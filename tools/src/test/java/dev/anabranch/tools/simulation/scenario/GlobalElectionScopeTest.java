@@ -17,8 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters of the global group are not the sites that exist. */
 class GlobalElectionScopeTest {
@@ -49,12 +49,19 @@ class GlobalElectionScopeTest {
         .isEqualTo(FormatVersions.CURRENT);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A retired voter counts for commits, but not for elections",
-      withExceptions = AssertionError.class)
-  void namespaceThatARetiredVoterAcknowledgedSurvivesOneDiskCopy() {
-    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1));
+  /**
+   * Without exclusion, which takes format version 3 and untrusted disks, a copy needs the option.
+   */
+  @ParameterizedTest
+  @CsvSource({"3, false, true", "3, false, false", "3, true, true", "2, false, true"})
+  void namespaceThatARetiredVoterAcknowledgedSurvivesOneDiskCopy(
+      int formatVersion, boolean trustsDisks, boolean hasRestoredOption) {
+    ScenarioOptions options =
+        ScenarioOptions.DEFAULT
+            .withNodesPerSite(1)
+            .withConfigValue("membership.trust-restarted-disks", trustsDisks);
+    Scenario scenario =
+        Scenario.start(options, new VirtualEnvironment(options.seed()), formatVersion);
     SimulatedSite east = scenario.getSite("east");
     SimulatedSite central = scenario.getSite("central");
     SimulatedSite west = scenario.getSite("west");
@@ -80,7 +87,7 @@ class GlobalElectionScopeTest {
                 .build());
 
     west.killNodes();
-    east.restoreDisks(images, /* hasRestoredOption= */ true);
+    east.restoreDisks(images, hasRestoredOption);
     central.startNodes();
     scenario.runFor(SETTLING_TIME);
     west.startNodes();
