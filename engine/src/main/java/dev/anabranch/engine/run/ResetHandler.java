@@ -28,7 +28,6 @@ import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingChild;
-import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Lineage;
 import dev.anabranch.protocol.transition.RunStarted;
@@ -122,28 +121,23 @@ public final class ResetHandler {
       ResetWorkflowExecutionRequest request,
       ResetBase base,
       List<HistoryEvent> skippedEvents) {
-    // The updates of a retry or a cron run are not read, and must not count as applied.
-    HistoryEvent closeEvent = base.run().getCloseEvent();
-    if (!closeEvent.hasWorkflowExecutionContinuedAsNewEventAttributes()
-        && !CloseEvents.getNextRunId(closeEvent).isEmpty()) {
+    if (base.abandonedUpdateIds() == null) {
       return null;
     }
-    if (includesUpdates(request)) {
-      return List.of();
+    List<String> updateIds = new ArrayList<>(base.abandonedUpdateIds());
+    if (!includesUpdates(request)) {
+      skippedEvents.stream()
+          .map(Updates::findRequest)
+          .filter(Objects::nonNull)
+          .forEach(update -> updateIds.add(update.getMeta().getUpdateId()));
+      (base.reachesCurrentRun() ? decision.getRun() : base.run())
+          .getUpdatesList().stream()
+              .filter(update -> !Updates.isAccepted(update))
+              .forEach(update -> updateIds.add(update.getUpdateId()));
     }
-    if (decision.getContext().formatVersion() < FormatVersions.VERSION_3) {
-      return null;
-    }
-    return Stream.concat(
-            skippedEvents.stream()
-                .map(Updates::findRequest)
-                .filter(Objects::nonNull)
-                .map(update -> update.getMeta().getUpdateId()),
-            (base.reachesCurrentRun() ? decision.getRun() : base.run())
-                .getUpdatesList().stream()
-                    .filter(update -> update.getAcceptedEventId() == 0)
-                    .map(PendingUpdate::getUpdateId))
-        .toList();
+    return updateIds.isEmpty() || decision.getContext().formatVersion() >= FormatVersions.VERSION_3
+        ? updateIds
+        : null;
   }
 
   /** Returns whether {@code request} reads {@code event} if that follows the reset point. */

@@ -30,7 +30,8 @@ public final class Updates {
   static final int MAX_TOTAL_COUNT = 2_000;
   private static final int MAX_ORIGIN_COUNT = 32;
 
-  private static final int MAX_EXCLUDED_COUNT = 2_000;
+  /** The number of updates that the resets of one chain can exclude individually. */
+  public static final int MAX_EXCLUDED_COUNT = 2_000;
 
   private Updates() {}
 
@@ -50,6 +51,15 @@ public final class Updates {
 
   public static boolean isAccepted(PendingUpdate update) {
     return update.getAcceptedEventId() != 0;
+  }
+
+  public static List<String> listAcceptedUpdateIds(RunState run) {
+    return Stream.concat(
+            run.getCompletedUpdatesList().stream().map(CompletedUpdate::getUpdateId),
+            run.getUpdatesList().stream()
+                .filter(Updates::isAccepted)
+                .map(PendingUpdate::getUpdateId))
+        .toList();
   }
 
   public static boolean hasUnacceptedUpdate(RunState run) {
@@ -118,11 +128,14 @@ public final class Updates {
     return InputIds.forUpdate(run.getOrigin().getLineage().getOriginRunId(), updateId);
   }
 
-  /** Returns the IDs under which the chain of {@code run} can have an update, newest first. */
+  /**
+   * Returns the IDs under which the chain of {@code run} can have an update, newest first. A reset
+   * that excluded the update hides the ID of that time and all older ones.
+   */
   public static List<String> listInputIds(RunState run, String updateId) {
     return listOriginRunIds(run).stream()
         .map(originRunId -> InputIds.forUpdate(originRunId, updateId))
-        .filter(id -> !run.getOrigin().getExcludedUpdateHashesList().contains(hashInputId(id)))
+        .takeWhile(id -> !run.getOrigin().getExcludedUpdateHashesList().contains(hashInputId(id)))
         .toList();
   }
 
@@ -136,8 +149,7 @@ public final class Updates {
         Stream.concat(
                 baseRun.getOrigin().getExcludedUpdateHashesList().stream(),
                 excludedUpdateIds.stream()
-                    .flatMap(updateId -> listInputIds(baseRun, updateId).stream())
-                    .map(Updates::hashInputId))
+                    .map(updateId -> hashInputId(getInputId(baseRun, updateId))))
             .distinct()
             .limit(MAX_EXCLUDED_COUNT + 1)
             .toList();

@@ -214,7 +214,7 @@ public final class TestBranch {
         ResetWorkflowExecutionRequest.newBuilder()
             .setRequestId("reset-" + random.nextLong())
             .setWorkflowTaskFinishEventId(finishEventId);
-    ResetBase base = new ResetBase(getRun(), getHistory(), List.of(), true);
+    ResetBase base = new ResetBase(getRun(), getHistory(), List.of(), List.of(), true);
     return decide(decision -> ResetHandler.reset(decision, request.build(), base));
   }
 

@@ -2,6 +2,7 @@ package dev.anabranch.server.control;
 
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.CloseEvents;
@@ -12,23 +13,30 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
+import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.workflow.LeaderCall;
+import dev.anabranch.server.workflow.StartSearch;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one reset at the partition leader. It reads the base run and the runs that continued from
- * it, and then decides, provided that no input has entered their histories in between.
+ * Serves one reset at the partition leader. It reads the base run and its successors, and then
+ * decides, provided that no input has entered their histories in between.
+ *
+ * <p>Continue-as-new passes state on, so the reset run gets the inputs of those successors again. A
+ * retry or a cron run starts afresh, and what it has handled must not be repeated. From the first
+ * such run on, the reset takes only the events that no workflow task has handled.
  */
 final class WorkflowReset {
   private final LeaderCall call;
@@ -36,8 +44,8 @@ final class WorkflowReset {
   private final List<HistoryEvent> laterEvents = new ArrayList<>();
   private long laterEventBytes;
 
-  /** The last start or reset before the search for an earlier attempt of this request. */
-  private String searchedOriginRunId = "";
+  /** See {@link ResetBase#abandonedUpdateIds}. */
+  private @Nullable List<String> abandonedUpdateIds = new ArrayList<>();
 
   WorkflowReset(LeaderCall call, ResetWorkflowExecutionRequest request) {
     this.call = call;
@@ -46,51 +54,88 @@ final class WorkflowReset {
 
   CompletableFuture<ResetWorkflowExecutionResponse> resetWorkflow() {
     String runId = request.getWorkflowExecution().getRunId();
-    return call.getPartition()
-        .readWorkflow(call.getKey())
+    return call.findEarlierStart(request.getRequestId())
         .thenCompose(
-            snapshot -> {
-              searchedOriginRunId = getOriginRunId(snapshot.state());
-              return call.findEarlierStart(request.getRequestId());
-            })
-        .thenCompose(
-            earlier ->
-                earlier.isPresent()
-                    ? call.makeDecision(_ -> earlier.get().runId())
+            search ->
+                search.result().isPresent()
+                    ? call.makeDecision(_ -> search.result().get().runId())
                     : call.getPartition()
                         .getHistoryReader()
-                        .runReset(call.getKey(), runId, () -> resetRun(runId)))
+                        .runReset(call.getKey(), runId, () -> resetRun(runId, search)))
         .thenApply(
             newRunId -> ResetWorkflowExecutionResponse.newBuilder().setRunId(newRunId).build());
   }
 
-  private CompletableFuture<String> resetRun(String baseRunId) {
-    return readRun(baseRunId, event -> ResetHandler.isRequired(request, event))
+  private CompletableFuture<String> resetRun(String baseRunId, StartSearch search) {
+    return readRun(baseRunId, (_, event) -> ResetHandler.isRequired(request, event))
         .thenCompose(
             base ->
-                readLaterRuns(base)
+                readContinuedRuns(base)
+                    .thenCompose(this::readAbandonedRuns)
                     .thenCompose(
                         last ->
                             call.updateWorkflow(
-                                List.of(), update -> decideReset(update, base, last))));
+                                List.of(), update -> decideReset(update, search, base, last))));
   }
 
-  /**
-   * Collects the reapplicable events of the runs after {@code history}, and returns the last run.
-   */
-  private CompletableFuture<RunHistory> readLaterRuns(RunHistory history) {
-    String nextRunId = CloseEvents.getNextRunId(history.run().getCloseEvent());
+  /** Collects the events of the runs that continued from {@code history}, and returns the last. */
+  private CompletableFuture<RunHistory> readContinuedRuns(RunHistory history) {
     if (history.run().getStatus() != WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW) {
       return completedFuture(history);
     }
-    return readRun(nextRunId, event -> ResetHandler.isRequiredAfterResetPoint(request, event))
+    return readNextRun(
+            history, (_, event) -> ResetHandler.isRequiredAfterResetPoint(request, event))
+        .thenCompose(this::readContinuedRuns);
+  }
+
+  /** Reads the retry or cron run after {@code history} and its successors, and returns the last. */
+  private CompletableFuture<RunHistory> readAbandonedRuns(RunHistory history) {
+    if (CloseEvents.getNextRunId(history.run().getCloseEvent()).isEmpty()) {
+      return completedFuture(history);
+    }
+    return readNextRun(history, this::isUnhandledInput)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                    ? completedFuture(Optional.empty())
+                    : failedFuture(failure))
         .thenCompose(
             next -> {
+              if (next.isEmpty()) {
+                abandonedUpdateIds = null;
+                return completedFuture(history);
+              }
+              addAbandonedUpdates(next.get().run());
+              return readAbandonedRuns(next.get());
+            });
+  }
+
+  private boolean isUnhandledInput(RunState run, HistoryEvent event) {
+    return Runs.isOpen(run)
+        && event.getEventId() > run.getPreviousStartedEventId()
+        && Updates.findRequest(event) == null
+        && ResetHandler.isRequiredAfterResetPoint(request, event);
+  }
+
+  private void addAbandonedUpdates(RunState run) {
+    // One ID beyond the limit has the same effect as all of them.
+    if (abandonedUpdateIds != null && abandonedUpdateIds.size() <= Updates.MAX_EXCLUDED_COUNT) {
+      abandonedUpdateIds.addAll(Updates.listAcceptedUpdateIds(run));
+    }
+  }
+
+  /** Reads the successor of {@code history}, and collects its events that pass {@code filter}. */
+  private CompletableFuture<RunHistory> readNextRun(
+      RunHistory history, BiPredicate<RunState, HistoryEvent> filter) {
+    return readRun(CloseEvents.getNextRunId(history.run().getCloseEvent()), filter)
+        .thenApply(
+            next -> {
               next.events().stream()
-                  .filter(event -> ResetHandler.isRequiredAfterResetPoint(request, event))
+                  .filter(event -> filter.test(next.run(), event))
                   .map(event -> ResetHandler.trimLaterEvent(request, event))
                   .forEach(this::addLaterEvent);
-              return readLaterRuns(next);
+              return next;
             });
   }
 
@@ -104,14 +149,14 @@ final class WorkflowReset {
     laterEvents.add(event);
   }
 
-  private String decideReset(WorkflowTransaction update, RunHistory base, RunHistory last) {
+  private String decideReset(
+      WorkflowTransaction update, StartSearch search, RunHistory base, RunHistory last) {
     Decision decision = update.getDecision();
+    search.checkUpToDate(decision);
     RunState current = decision.getRun();
     boolean isCurrent = current.getRunId().equals(last.run().getRunId());
-    // Another attempt of this request can have reset the run since the search.
     boolean isOutdated =
-        !getOriginRunId(decision.getState()).equals(searchedOriginRunId)
-            || !update.isOnWinningBranch(base.tipId())
+        !update.isOnWinningBranch(base.tipId())
             || !update.isOnWinningBranch(last.tipId())
             || (Runs.isOpen(last.run()) && !(isCurrent && hasSameInputs(last.run(), current)));
     if (isOutdated && !StartHandler.isStartedBy(current, request.getRequestId())) {
@@ -120,12 +165,9 @@ final class WorkflowReset {
           "Workflow %s changed while its history was read.".formatted(decision.getWorkflowId()));
     }
     return ResetHandler.reset(
-        decision, request, new ResetBase(base.run(), base.events(), laterEvents, isCurrent));
-  }
-
-  private static String getOriginRunId(WorkflowState state) {
-    RunState run = state.hasRun() ? state.getRun() : state.getDeletedRun();
-    return run.getOrigin().getLineage().getOriginRunId();
+        decision,
+        request,
+        new ResetBase(base.run(), base.events(), laterEvents, abandonedUpdateIds, isCurrent));
   }
 
   private static boolean hasSameInputs(RunState first, RunState second) {
@@ -139,9 +181,8 @@ final class WorkflowReset {
             .equals(second.getVersioning().getInfo().getVersioningOverride());
   }
 
-  private CompletableFuture<RunHistory> readRun(String runId, Predicate<HistoryEvent> filter) {
-    return call.getPartition()
-        .getHistoryReader()
-        .readRunEvents(call.getKey(), runId, (_, event) -> filter.test(event));
+  private CompletableFuture<RunHistory> readRun(
+      String runId, BiPredicate<RunState, HistoryEvent> filter) {
+    return call.getPartition().getHistoryReader().readRunEvents(call.getKey(), runId, filter);
   }
 }

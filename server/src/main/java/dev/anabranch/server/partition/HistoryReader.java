@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
@@ -19,7 +20,6 @@ import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
@@ -190,8 +190,7 @@ public final class HistoryReader {
   }
 
   private static long estimateResetBytes(RunState run) {
-    boolean hasLaterRuns =
-        run.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW;
+    boolean hasLaterRuns = !CloseEvents.getNextRunId(run.getCloseEvent()).isEmpty();
     return HISTORY_COPIES_PER_RESET * getMaxReadBytes(run)
         + (hasLaterRuns ? StateSizeLimit.MAX_TRANSITION_BYTES : 0);
   }

@@ -30,13 +30,17 @@ final class StandaloneActivityHandlers {
       LeaderCall call, StartActivityExecutionRequest request) {
     return call.findStartOfEarlierAttempt(request.getRequestId())
         .thenCompose(
-            earlier ->
+            search ->
                 call.makeDecision(
                     decision ->
-                        earlier.orElseGet(
-                            () ->
-                                StandaloneActivityStarter.startActivity(
-                                    decision, request, ActivityIndex.createIndexFields(request)))))
+                        search
+                            .getVerifiedResult(decision)
+                            .orElseGet(
+                                () ->
+                                    StandaloneActivityStarter.startActivity(
+                                        decision,
+                                        request,
+                                        ActivityIndex.createIndexFields(request)))))
         .thenApply(
             result ->
                 StartActivityExecutionResponse.newBuilder()

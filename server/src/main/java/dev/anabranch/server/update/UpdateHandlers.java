@@ -137,14 +137,15 @@ final class UpdateHandlers {
     UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
     return call.findStartOfEarlierAttempt(start.getRequestId())
         .thenCompose(
-            earlierStart ->
+            search ->
                 admitOnce(
                     call,
                     update,
                     call.isRetry() && isFirstAttempt,
                     List.of(),
                     decision ->
-                        earlierStart
+                        search
+                            .getVerifiedResult(decision)
                             .filter(result -> isReplaced(result, decision.getRun()))
                             .orElseGet(() -> startAndAdmit(decision, start, update))))
         .thenCompose(

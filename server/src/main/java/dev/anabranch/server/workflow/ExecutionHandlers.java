@@ -43,7 +43,6 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -67,19 +66,21 @@ final class ExecutionHandlers {
       LeaderCall call, StartWorkflowExecutionRequest request) {
     return call.findStartOfEarlierAttempt(request.getRequestId())
         .thenCompose(
-            earlier ->
-                call.updateWorkflowAndAwait(update -> decideStart(call, update, request, earlier)));
+            search ->
+                call.updateWorkflowAndAwait(update -> decideStart(call, update, request, search)));
   }
 
   private static CompletableFuture<StartWorkflowExecutionResponse> decideStart(
       LeaderCall call,
       WorkflowTransaction update,
       StartWorkflowExecutionRequest request,
-      Optional<StartResult> earlierResult) {
+      StartSearch search) {
     Decision decision = update.getDecision();
     String eagerVersionId = VersionIds.fromOptions(request.getEagerWorkerDeploymentOptions());
     StartResult result =
-        earlierResult.orElseGet(() -> StartHandler.startWorkflow(decision, request));
+        search
+            .getVerifiedResult(decision)
+            .orElseGet(() -> StartHandler.startWorkflow(decision, request));
     var response =
         StartWorkflowExecutionResponse.newBuilder()
             .setRunId(result.runId())

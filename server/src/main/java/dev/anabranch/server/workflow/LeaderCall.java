@@ -155,25 +155,32 @@ public final class LeaderCall {
   }
 
   /**
-   * Completes with the result of the start or reset {@code requestId}, if any run of the winning
-   * branch has it. The engine knows only the current run.
+   * Searches all runs of the winning branch for the start or reset {@code requestId}. The engine
+   * knows only the current run.
    */
-  public CompletableFuture<Optional<StartResult>> findEarlierStart(String requestId) {
+  public CompletableFuture<StartSearch> findEarlierStart(String requestId) {
     return getPartition()
         .getWriteGate()
         .awaitWritable(key.namespaceId())
         .thenCompose(_ -> getPartition().readWorkflow(key))
         .thenCompose(
-            snapshot ->
-                snapshot.tree().isEmpty()
-                    ? completedFuture(Optional.empty())
-                    : getPartition()
-                        .readRows(key, rows -> RequestSearch.findStart(rows, snapshot, requestId)));
+            snapshot -> {
+              String originRunId = StartSearch.getOriginRunId(snapshot.state());
+              CompletableFuture<Optional<StartResult>> search =
+                  snapshot.tree().isEmpty()
+                      ? completedFuture(Optional.empty())
+                      : getPartition()
+                          .readRows(
+                              key, rows -> RequestSearch.findStart(rows, snapshot, requestId));
+              return search.thenApply(result -> new StartSearch(requestId, result, originRunId));
+            });
   }
 
   /** Like {@link #findEarlierStart}, but reads nothing for the first attempt of a call. */
-  public CompletableFuture<Optional<StartResult>> findStartOfEarlierAttempt(String requestId) {
-    return isRetry() ? findEarlierStart(requestId) : completedFuture(Optional.empty());
+  public CompletableFuture<StartSearch> findStartOfEarlierAttempt(String requestId) {
+    return isRetry()
+        ? findEarlierStart(requestId)
+        : completedFuture(new StartSearch(requestId, Optional.empty(), null));
   }
 
   /**

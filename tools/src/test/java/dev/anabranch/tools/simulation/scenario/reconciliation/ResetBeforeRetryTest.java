@@ -1,0 +1,174 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
+import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.ResetReapplyExcludeType;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator resets a run that a retry or a cron run has followed. */
+class ResetBeforeRetryTest extends ThreeSiteFixture {
+  private static final Duration RETRY_WAIT = Duration.ofSeconds(5);
+
+  private final UpdateWorkflowExecutionRequest update =
+      scenario.getRequests().createUpdate(WORKFLOW_ID, "hold");
+
+  @Test
+  void updateOfARetryAfterContinueAsNewRunsAgain() {
+    var script = scenario.getScripts().registerScript(List.of(AWAIT_RELEASE, new Step.Fail()));
+    String firstRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(pollWorkflowTask(east).getTaskToken());
+    completion
+        .addCommandsBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
+        .getContinueAsNewWorkflowExecutionCommandAttributesBuilder()
+        .setInput(script)
+        .getRetryPolicyBuilder()
+        .setMaximumAttempts(2);
+    east.getClient()
+        .call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+    east.startWorker();
+    closeRun();
+    sendUpdate();
+
+    resetRun(firstRunId, RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL);
+    scenario.runFor(RETRY_WAIT);
+    sendUpdate();
+
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).hasSize(1);
+  }
+
+  @Test
+  void updateOfAnEarlierAttemptDoesNotRunAgain() {
+    startRun(createRetriedStart(1, AWAIT_RELEASE, new Step.Fail()));
+    sendUpdate();
+    closeRun();
+    String secondRunId = closeRun();
+
+    resetRun(secondRunId, RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL);
+    sendUpdate();
+
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+  }
+
+  @Test
+  void signalThatWaitsForARetryReachesTheResetRun() {
+    String firstRunId = startRun(createRetriedStart(3600, AWAIT_RELEASE, new Step.Fail()));
+    String release = sendSignal(east, "release");
+    scenario.runFor(RETRY_WAIT);
+    assertThat(getCurrentRunId(east)).isNotEqualTo(firstRunId);
+    String quote = sendSignal(east, "quote");
+
+    String resetRunId = resetRun(firstRunId);
+
+    assertThat(listSignals(resetRunId)).containsExactly(release, quote);
+  }
+
+  @Test
+  void signalsThatLaterCronRunsHaveHandledAreNotRepeated() {
+    String firstRunId = startRun(createStart(AWAIT_RELEASE).setCronSchedule("@every 1s"));
+    String release = sendSignal(east, "release");
+    scenario.runFor(RETRY_WAIT);
+    closeRun();
+    sendSignal(east, "payment");
+    scenario.runFor(RETRY_WAIT);
+
+    String resetRunId = resetRun(firstRunId);
+
+    assertThat(listSignals(resetRunId)).containsExactly(release);
+  }
+
+  @Test
+  void updateBehindADeletedRetryRunsAgain() {
+    String firstRunId = startRun(createRetriedStart(1, AWAIT_RELEASE, new Step.Fail()));
+    closeRun();
+    deleteRun(east, closeRun());
+    sendUpdate();
+
+    resetRun(firstRunId, RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL);
+    sendUpdate();
+
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).hasSize(1);
+  }
+
+  private StartWorkflowExecutionRequest.Builder createStart(Step... steps) {
+    return scenario
+        .getRequests()
+        .createStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(steps)))
+        .toBuilder();
+  }
+
+  private StartWorkflowExecutionRequest.Builder createRetriedStart(
+      int retryDelaySeconds, Step... steps) {
+    var start = createStart(steps);
+    start
+        .getRetryPolicyBuilder()
+        .setInitialInterval(Durations.fromSeconds(retryDelaySeconds))
+        .setBackoffCoefficient(1);
+    return start;
+  }
+
+  private String startRun(StartWorkflowExecutionRequest.Builder start) {
+    east.startWorker();
+    String runId =
+        east.getClient()
+            .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build())
+            .getRunId();
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    return runId;
+  }
+
+  /** Lets the current run close, waits for its successor, and returns the closed run's ID. */
+  private String closeRun() {
+    String runId = getCurrentRunId(east);
+    sendSignal(east, "release");
+    scenario.runFor(RETRY_WAIT);
+    assertThat(getCurrentRunId(east)).isNotEqualTo(runId);
+    return runId;
+  }
+
+  private void sendUpdate() {
+    east.getClient().call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update);
+  }
+
+  private String resetRun(String runId, ResetReapplyExcludeType... excludedTypes) {
+    return east.getClient()
+        .call(
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 4)
+                .toBuilder()
+                .addAllResetReapplyExcludeTypes(List.of(excludedTypes))
+                .build())
+        .getRunId();
+  }
+
+  private List<String> listSignals(String runId) {
+    return east.getClient().getHistory(WORKFLOW_ID, runId).stream()
+        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .map(
+            event ->
+                TextPayloads.decodeText(
+                    event.getWorkflowExecutionSignaledEventAttributes().getInput()))
+        .toList();
+  }
+}
