@@ -131,7 +131,7 @@ final class RepeatedStepsPrinter {
     }
     if (report.getUnreadWorkflowCount() > 0) {
       omissions.add(
-          "%d children or parents of affected workflows are deleted, or exceed a read limit"
+          "%d affected workflows, their children or their parents are deleted, or exceed a read limit"
               .formatted(report.getUnreadWorkflowCount()));
     }
     return omissions;

@@ -35,6 +35,19 @@ public record StepInstance(ScheduledStep step, List<StepOrigin> origins, long no
     return !origins.stream().allMatch(StepOrigin::isWinning);
   }
 
+  /** Returns whether one failover version of one workflow, with equal ancestors, started both. */
+  boolean sharesSegment(StepInstance other) {
+    return getWorkflowId().equals(other.getWorkflowId())
+        && getFirstVersion() == other.getFirstVersion()
+        && origins
+            .subList(0, origins.size() - 1)
+            .equals(other.origins.subList(0, other.origins.size() - 1));
+  }
+
+  private long getFirstVersion() {
+    return origins.getLast().paths().getFirst().getTipId().getFailoverVersion();
+  }
+
   /** Returns whether at most one of the two instances would exist without a rollback. */
   public boolean excludesInstance(StepInstance other) {
     for (StepOrigin origin : origins) {

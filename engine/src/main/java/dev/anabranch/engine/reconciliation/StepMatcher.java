@@ -3,12 +3,11 @@ package dev.anabranch.engine.reconciliation;
 import dev.anabranch.protocol.reconciliation.ScheduledStep;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -79,24 +78,44 @@ public final class StepMatcher {
   /** Merges each lost step with the first candidate of each branch that excludes it. */
   private static List<TrackedStep> mergeSteps(List<TrackedStep> candidates) {
     List<TrackedStep> merged = new ArrayList<>();
-    Set<Integer> unmatchedIndexes =
+    NavigableSet<Integer> unmatchedIndexes =
         IntStream.range(0, candidates.size())
             .boxed()
-            .collect(Collectors.toCollection(LinkedHashSet::new));
+            .collect(Collectors.toCollection(TreeSet::new));
+    int[] segmentEnds = findSegmentEnds(candidates);
     for (int index = 0; index < candidates.size(); index++) {
       TrackedStep step = candidates.get(index);
       if (step.isLost() && unmatchedIndexes.remove(index)) {
-        for (Iterator<Integer> others = unmatchedIndexes.iterator(); others.hasNext(); ) {
-          TrackedStep other = candidates.get(others.next());
+        Integer otherIndex = unmatchedIndexes.ceiling(0);
+        while (otherIndex != null) {
+          TrackedStep other = candidates.get(otherIndex);
           if (step.excludesStep(other)) {
             step = step.mergeStep(other);
-            others.remove();
+            unmatchedIndexes.remove(otherIndex);
           }
+          // Steps of one segment never exclude each other, and comparing them all is quadratic.
+          boolean skipsSegment =
+              step.instances().stream().anyMatch(other.instances().getFirst()::sharesSegment);
+          otherIndex =
+              unmatchedIndexes.ceiling(skipsSegment ? segmentEnds[otherIndex] : otherIndex + 1);
         }
         merged.add(step);
       }
     }
     unmatchedIndexes.forEach(index -> merged.add(candidates.get(index)));
     return merged;
+  }
+
+  /** Returns, for each step, the next index whose first instance is of another segment. */
+  private static int[] findSegmentEnds(List<TrackedStep> steps) {
+    int[] ends = new int[steps.size()];
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      StepInstance instance = steps.get(index).instances().getFirst();
+      boolean continues =
+          index + 1 < steps.size()
+              && instance.sharesSegment(steps.get(index + 1).instances().getFirst());
+      ends[index] = continues ? ends[index + 1] : index + 1;
+    }
+    return ends;
   }
 }

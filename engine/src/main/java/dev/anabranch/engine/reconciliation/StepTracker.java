@@ -54,6 +54,12 @@ import org.jspecify.annotations.Nullable;
  * record, because dispatch is a transition (R4).
  */
 public final class StepTracker {
+  /** A run at the limits on history fits, on two branches. */
+  private static final long MAX_HELD_BYTES = 128 << 20;
+
+  /** The heap of one execution in a report, without its payloads. */
+  private static final int EXECUTION_BYTES = 1536;
+
   private final HistoryTree tree;
   private final Branch winner;
   private final TransitionId firstForkId;
@@ -66,6 +72,7 @@ public final class StepTracker {
   private final WorkflowSteps.Builder result = WorkflowSteps.newBuilder();
   private PathState path;
   private Transition transition;
+  private long heldBytes;
 
   /**
    * @param hasOccurred whether the path has an attempt, even a released one
@@ -160,6 +167,11 @@ public final class StepTracker {
     saveStateAtFork();
   }
 
+  /** Returns whether the executions have reached their limit, so that the caller must stop. */
+  public boolean isFull() {
+    return heldBytes > MAX_HELD_BYTES;
+  }
+
   /** Returns what {@code request} selects of the added transitions, without the parents. */
   public WorkflowSteps buildSteps() {
     WorkflowSteps.Builder steps = result.clone();
@@ -170,7 +182,7 @@ public final class StepTracker {
     return steps
         .addAllChildren(children.listChildren())
         .addAllChildren(parents.listParents())
-        .setTruncated(children.isTruncated())
+        .setTruncated(children.isTruncated() || isFull())
         .build();
   }
 
@@ -311,6 +323,7 @@ public final class StepTracker {
         .setWinning(isOnWinner());
     TrackedExecution execution = new TrackedExecution(start, activity.attributes());
     activity.tracked().addExecution(execution);
+    heldBytes += activity.tracked().hasSeveralExecutions() ? EXECUTION_BYTES : 0;
     recordOccurrence(activity);
     path.activities()
         .put(start.getScheduledEventId(), activity.withAttempt(activity.attempt(), execution));
@@ -320,6 +333,11 @@ public final class StepTracker {
     OpenActivity activity = path.activities().get(scheduledEventId);
     if (activity != null && activity.running() != null) {
       activity.running().recordEnd(end, isOnWinner());
+      if (retainedActivities.contains(activity.tracked())) {
+        heldBytes +=
+            TrackedExecution.getKeptBytes(end.getResult())
+                + activity.running().getReport().getFailureMessage().length();
+      }
       int nextAttempt = activity.attempt() + (end.getStatus() == EXECUTION_STATUS_RELEASED ? 0 : 1);
       path.activities().put(scheduledEventId, activity.withAttempt(nextAttempt, null));
     }
@@ -364,8 +382,11 @@ public final class StepTracker {
 
       isRetained = isRetained || (canRepeatLostStep() && selector.selectStep(tracked.getKeys()));
     }
-    if (isRetained && parents.selectsTransition(transition.getId())) {
-      retainedActivities.add(tracked);
+    if (isRetained
+        && parents.selectsTransition(transition.getId())
+        && retainedActivities.add(tracked)) {
+      heldBytes +=
+          EXECUTION_BYTES + TrackedExecution.getKeptBytes(activity.attributes().getInput());
     }
   }
 

@@ -26,6 +26,10 @@ final class TrackedExecution {
     report.setActivityId(activity.getActivityId()).setInput(truncatePayloads(activity.getInput()));
   }
 
+  static int getKeptBytes(Payloads payloads) {
+    return Math.min(payloads.getSerializedSize(), MAX_PAYLOAD_BYTES);
+  }
+
   StepExecutionOrBuilder getReport() {
     return report;
   }

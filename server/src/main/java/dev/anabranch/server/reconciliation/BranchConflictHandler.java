@@ -200,9 +200,9 @@ final class BranchConflictHandler implements ConflictHandler {
 
   private void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, PreparedSwitch prepared) {
     RolledBackRecords work = prepared.tail().getRecords();
-    if (work.getSummary().getTransitionCount() > 0) {
+    if (!TransitionIds.isNone(work.getLastId())) {
       storeRolledBackRecords(entry, work);
-      rollbackLog.recordSwitch(entry, oldTipId, work, prepared.revivedRuns());
+      rollbackLog.recordSwitch(entry, oldTipId, work.getParts(), prepared.revivedRuns());
       metrics.branchSwitches().increment();
     }
   }
@@ -219,8 +219,7 @@ final class BranchConflictHandler implements ConflictHandler {
 
   private void storeRolledBackRecords(WorkflowEntry entry, RolledBackRecords work) {
     if (work.hasTooManyResults()) {
-      writer.discardSalvageableSteps(
-          entry, work.getSummary().getRanges().getLast().getFailoverVersion());
+      writer.discardSalvageableSteps(entry, work.getLastId().getFailoverVersion());
     }
     work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
     storeInputsAndRuns(entry, work);
@@ -229,6 +228,7 @@ final class BranchConflictHandler implements ConflictHandler {
   /** The flag lets a later leader delete the rows if the switch never follows. */
   private void stagePage(WorkflowEntry entry, RolledBackRecords work) {
     storeInputsAndRuns(entry, work);
+    rollbackLog.stageParts(entry.getKey(), work.getParts());
     reconciler.writeDirtyFlag(entry);
   }
 

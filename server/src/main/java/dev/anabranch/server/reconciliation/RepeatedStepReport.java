@@ -115,6 +115,8 @@ final class RepeatedStepReport {
     }
     response
         .setDeletedWorkflowCount(response.getDeletedWorkflowCount() + (isPartial ? 1 : 0))
+        .setUnreadWorkflowCount(
+            response.getUnreadWorkflowCount() + (history.exceedsLimit() ? 1 : 0))
         .setLostLocalActivityCount(
             response.getLostLocalActivityCount() + history.getSteps().getLostLocalActivityCount());
     if (!request.getWorkflowId().isEmpty() || canMatchChildren(history, matchedSteps)) {

@@ -1,12 +1,14 @@
 package dev.anabranch.server.reconciliation;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
@@ -28,16 +30,22 @@ import java.util.Map;
 
 /**
  * Appends rollback records, each in the commit that stores the transitions that cause it (R8). The
- * transitions of one stranded tail that share a commit share a record.
+ * transitions of one stranded tail that share a commit share a record, up to the size of a part.
+ *
+ * <p>The first parts of a long tail commit before its switch, in another table. They are reported
+ * only through the record that the switch stores, and expire like records if no switch follows.
  */
 final class RollbackLog {
+  /** An earlier format version reports no staged part, so only the heap's limit justifies one. */
+  private static final int MIN_STAGED_PARTS_BEFORE_VERSION_3 = 64;
+
   private final WorkflowStore store;
   private final LeaderSession session;
   private final Map<WorkflowKey, OpenTail> openTails = new LinkedHashMap<>();
   private long lastSequence;
 
   private static final class OpenTail {
-    final RolledBackRecords work = new RolledBackRecords();
+    final RollbackParts parts = new RollbackParts();
     HistoryTree tree = HistoryTree.EMPTY;
     TransitionId tipId = TransitionIds.NONE;
   }
@@ -57,11 +65,40 @@ final class RollbackLog {
     return PartitionTable.ROLLBACK.startKey().addString(namespaceId).addLong(sequence).build();
   }
 
+  static byte[] getPartKey(String namespaceId, long partsId, int index) {
+    return PartitionTable.ROLLBACK_PART
+        .startKey()
+        .addString(namespaceId)
+        .addLong(partsId)
+        .addInt(index)
+        .build();
+  }
+
+  /** Moves the closed parts of a tail whose switch is being prepared from the heap to rows. */
+  void stageParts(WorkflowKey key, RollbackParts parts) {
+    int minPartCount =
+        store.getContext().getDirectory().getFormatVersion() >= FormatVersions.VERSION_3
+            ? 1
+            : MIN_STAGED_PARTS_BEFORE_VERSION_3;
+    if (parts.getClosedParts().size() < minPartCount) {
+      return;
+    }
+    int index = parts.getStagedParts().getCount();
+    long partsId = index == 0 ? allocateSequences(1) : parts.getStagedParts().getId();
+    Timestamp time = Timestamps.fromMillis(store.getContext().getWallClockMillis());
+    for (RollbackRecord part : parts.getClosedParts()) {
+      session.put(
+          getPartKey(key.namespaceId(), partsId, index++),
+          part.toBuilder().setRecordTime(time).build().toByteArray());
+    }
+    parts.clearClosedParts(partsId);
+  }
+
   /** Records that the entry's tree has just abandoned the branch that ends at {@code oldTipId}. */
   void recordSwitch(
       WorkflowEntry entry,
       TransitionId oldTipId,
-      RolledBackRecords work,
+      RollbackParts parts,
       List<RunEventRange> revivedRuns) {
     closeTail(entry.getKey());
     writeRecord(
@@ -69,7 +106,7 @@ final class RollbackLog {
         RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH,
         entry.getTree(),
         oldTipId,
-        work,
+        parts,
         revivedRuns);
   }
 
@@ -82,7 +119,7 @@ final class RollbackLog {
       openTails.put(entry.getKey(), tail);
       session.beforeProposal(() -> closeTail(entry.getKey()));
     }
-    tail.work.addTransition(transition);
+    tail.parts.addTransition(transition);
     tail.tree = entry.getTree();
     tail.tipId = transition.getId();
   }
@@ -95,7 +132,7 @@ final class RollbackLog {
           RollbackKind.ROLLBACK_KIND_STRANDED_TAIL,
           tail.tree,
           tail.tipId,
-          tail.work,
+          tail.parts,
           List.of());
     }
   }
@@ -105,38 +142,45 @@ final class RollbackLog {
       RollbackKind kind,
       HistoryTree tree,
       TransitionId tipId,
-      RolledBackRecords work,
+      RollbackParts parts,
       List<RunEventRange> revivedRuns) {
     Branch winner = tree.getWinningBranch();
-    ChainSummary summary = work.getSummary();
-    RollbackRecord.Builder record =
-        RollbackRecord.newBuilder()
-            .setSequence(++lastSequence)
-            .setPartitionIndex(session.getGroupId().index())
-            .setWorkflowId(key.workflowId())
-            .setRecordTime(Timestamps.fromMillis(store.getContext().getWallClockMillis()))
-            .setKind(kind)
-            .setLosingTipId(tipId)
-            .setWinningTipId(winner.getTipId())
-            .setFailoverVersion(winner.getRangesAfter(tipId).getFirst().failoverVersion())
-            .addAllLostRanges(summary.getRanges())
-            .setTransitionCount(summary.getTransitionCount())
-            .setEventCount(summary.getEventCount())
-            .setAttemptCount(work.getAttemptCount())
-            .addAllRuns(summary.getRuns())
-            .addAllRuns(revivedRuns);
     TransitionId forkId = winner.findForkPoint(tree.getBranch(tipId));
-    if (!TransitionIds.isNone(forkId)) {
-      record.setForkId(forkId);
+    long nowMillis = store.getContext().getWallClockMillis();
+    List<RollbackRecord> unstagedParts = parts.listUnstagedParts();
+    for (int index = 0; index < unstagedParts.size(); index++) {
+      RollbackRecord.Builder record =
+          unstagedParts.get(index).toBuilder()
+              .setPartitionIndex(session.getGroupId().index())
+              .setWorkflowId(key.workflowId())
+              .setRecordTime(Timestamps.fromMillis(nowMillis))
+              .setKind(kind)
+              .setLosingTipId(tipId)
+              .setWinningTipId(winner.getTipId())
+              .setFailoverVersion(winner.getRangesAfter(tipId).getFirst().failoverVersion());
+      if (!TransitionIds.isNone(forkId)) {
+        record.setForkId(forkId);
+      }
+      if (index == 0 && parts.getStagedParts().getCount() > 0) {
+        record.setStagedParts(parts.getStagedParts());
+      }
+      if (index == unstagedParts.size() - 1) {
+        record.addAllRuns(revivedRuns);
+      }
+      record.setSequence(allocateSequences(record.getStagedParts().getCount() + 1));
+      session.put(
+          getRecordKey(key.namespaceId(), record.getSequence()), record.build().toByteArray());
     }
-    record.addAllSteps(work.getStepDescriptions()).addAllInputs(work.getInputDescriptions());
-    session.put(getRecordKey(key.namespaceId(), lastSequence), record.build().toByteArray());
+    if (parts.hasExecutions()) {
+      new RepetitionRisk(key, RepetitionRisk.Cause.ROLLBACK, nowMillis).writeRow(session);
+    }
+  }
+
+  /** Returns the last of {@code count} new sequences. */
+  private long allocateSequences(int count) {
+    lastSequence += count;
     session.put(getLastSequenceKey(), Longs.toByteArray(lastSequence));
-    if (canHaveExecutions(record)) {
-      new RepetitionRisk(
-              key, RepetitionRisk.Cause.ROLLBACK, store.getContext().getWallClockMillis())
-          .writeRow(session);
-    }
+    return lastSequence;
   }
 
   /** Returns false if the lost transitions are known to have started and completed no step. */

@@ -35,6 +35,7 @@ import dev.anabranch.server.store.WorkflowRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Reads one page of rollback records, and derives their present outcomes. Blocking. */
 final class RollbackReport {
@@ -47,7 +48,7 @@ final class RollbackReport {
   private final ListRollbacksRequest request;
   private final int pageSize;
   private final ListRollbacksResponse.Builder response = ListRollbacksResponse.newBuilder();
-  private final Map<String, List<TrackedStep>> stepsByWorkflowId = new HashMap<>();
+  private final Map<String, Optional<List<TrackedStep>>> stepsByWorkflowId = new HashMap<>();
   private int byteCount;
   private int readRowCount;
 
@@ -66,8 +67,44 @@ final class RollbackReport {
     reader.scan(
         RollbackLog.getRecordKey(request.getNamespaceId(), afterSequence + 1),
         PartitionTable.ROLLBACK.startKey().addString(request.getNamespaceId()).buildPrefixEnd(),
-        (_, value) -> addRecord(StoredRows.parseRow(RollbackRecord.parser(), value)));
+        (_, value) -> addRow(StoredRows.parseRow(RollbackRecord.parser(), value)));
     return response.build();
+  }
+
+  private boolean addRow(RollbackRecord row) {
+    int partCount = isSelected(row) ? row.getStagedParts().getCount() : 0;
+    long firstSequence = row.getSequence() - partCount;
+    int firstIndex = Math.clamp(response.getLastSequence() + 1 - firstSequence, 0, partCount);
+    for (int index = firstIndex; index < partCount; index++) {
+      byte[] value =
+          reader.get(
+              RollbackLog.getPartKey(
+                  request.getNamespaceId(), row.getStagedParts().getId(), index));
+      // A part is older than its row, and so expires first.
+      if (value != null && !addRecord(completePart(value, row, firstSequence + index))) {
+        return false;
+      }
+    }
+    return addRecord(row.toBuilder().clearStagedParts().build());
+  }
+
+  private static RollbackRecord completePart(byte[] value, RollbackRecord row, long sequence) {
+    RollbackRecord.Builder record =
+        StoredRows.parseRow(RollbackRecord.parser(), value).toBuilder()
+            .setSequence(sequence)
+            .setPartitionIndex(row.getPartitionIndex())
+            .setWorkflowId(row.getWorkflowId())
+            .setRecordTime(row.getRecordTime())
+            .setKind(row.getKind())
+            .setLosingTipId(row.getLosingTipId())
+            .setWinningTipId(row.getWinningTipId())
+            .setFailoverVersion(row.getFailoverVersion());
+    return (row.hasForkId() ? record.setForkId(row.getForkId()) : record).build();
+  }
+
+  private boolean isSelected(RollbackRecord record) {
+    return request.getWorkflowId().isEmpty()
+        || request.getWorkflowId().equals(record.getWorkflowId());
   }
 
   private boolean addRecord(RollbackRecord record) {
@@ -78,8 +115,7 @@ final class RollbackReport {
       return false;
     }
     response.setLastSequence(record.getSequence());
-    if (request.getWorkflowId().isEmpty()
-        || request.getWorkflowId().equals(record.getWorkflowId())) {
+    if (isSelected(record)) {
       RollbackRecord report = addOutcomes(record);
       response.addRollbacks(report);
       byteCount += report.getSerializedSize();
@@ -122,10 +158,16 @@ final class RollbackReport {
   }
 
   private void addStepOutcomes(WorkflowRows rows, RollbackRecord.Builder report) {
-    List<TrackedStep> steps =
+    Optional<List<TrackedStep>> steps =
         stepsByWorkflowId.computeIfAbsent(report.getWorkflowId(), _ -> readSteps(rows));
+    if (steps.isEmpty()) {
+      report
+          .getStepsBuilderList()
+          .forEach(step -> step.setOutcome(StepOutcome.STEP_OUTCOME_UNKNOWN));
+      return;
+    }
     Map<Long, StepOutcome> outcomesByStepKey = new HashMap<>();
-    for (TrackedStep step : steps) {
+    for (TrackedStep step : steps.get()) {
       for (StepInstance instance : step.instances()) {
         StepOutcome outcome = step.getOutcome(instance);
         instance.step().getStepKeysList().forEach(key -> outcomesByStepKey.put(key, outcome));
@@ -151,10 +193,11 @@ final class RollbackReport {
     }
   }
 
-  private List<TrackedStep> readSteps(WorkflowRows rows) {
+  /** The result is empty if the workflow has more executions than a report can hold. */
+  private Optional<List<TrackedStep>> readSteps(WorkflowRows rows) {
     StepHistory history = StepHistory.readForkedSteps(rows);
     readRowCount += history.getReadCost();
-    return history.matchSteps();
+    return history.exceedsLimit() ? Optional.empty() : Optional.of(history.matchSteps());
   }
 
   private static boolean isLost(RollbackRecordOrBuilder record, TransitionId id) {

@@ -43,6 +43,7 @@ final class StepHistory {
   private final Set<String> parentIds = new LinkedHashSet<>();
   private final WorkflowSteps steps;
   private int readCost = 1;
+  private boolean exceedsLimit;
 
   private StepHistory(WorkflowRows rows, ReadStepsRequest request, boolean startsAtFork) {
     this.rows = rows;
@@ -56,6 +57,7 @@ final class StepHistory {
     if (!losers.isEmpty()) {
       trackSteps(baseState, selection.build(), losers.getLast().getTipId()).getStepsList().stream()
           .filter(step -> !step.getOccurrences().getWinning())
+          .map(step -> step.toBuilder().clearExecutions().clearOccurrences())
           .forEach(selection::addLostSteps);
     }
     this.steps = trackSteps(baseState, selection.build(), tree.getWinningTipId());
@@ -134,6 +136,11 @@ final class StepHistory {
     return steps;
   }
 
+  /** Returns whether the read ended early, because the executions exceed the limit on memory. */
+  boolean exceedsLimit() {
+    return exceedsLimit;
+  }
+
   /** Returns the work of reading the steps, as {@link BackgroundPacer} counts it. */
   int getReadCost() {
     return readCost;
@@ -186,8 +193,9 @@ final class StepHistory {
             }
           }
           readCost += BackgroundPacer.getCost(1, transition.getSerializedSize());
-          return true;
+          return !tracker.isFull();
         });
+    exceedsLimit |= tracker.isFull();
     return tracker.buildSteps();
   }
 

@@ -45,7 +45,13 @@ final class RollbackExpiry {
     nextSweepMillisByNamespace.put(namespace.getId(), nowMillis + SWEEP_INTERVAL_MILLIS);
     long retentionMillis = Durations.toMillis(namespace.getSettings().getRetention());
     long limitMillis = nowMillis - Math.max(MIN_AGE_MILLIS, retentionMillis);
-    KeyBuilder prefix = PartitionTable.ROLLBACK.startKey().addString(namespace.getId());
+    deleteRecords(PartitionTable.ROLLBACK, namespace.getId(), limitMillis);
+    deleteRecords(PartitionTable.ROLLBACK_PART, namespace.getId(), limitMillis);
+    deleteRisks(namespace.getId(), limitMillis, ByteString.EMPTY);
+  }
+
+  private void deleteRecords(PartitionTable table, String namespaceId, long limitMillis) {
+    KeyBuilder prefix = table.startKey().addString(namespaceId);
     Futures.handleOrHalt(
         store.getContext().getRuntime(),
         store.getSession().read(reader -> findLastExpiredKey(reader, prefix, limitMillis)),
@@ -54,8 +60,7 @@ final class RollbackExpiry {
             store.getSession().deleteRange(prefix.build(), KeyBuilder.getSuccessor(lastKey));
           }
         },
-        failure -> Failures.reportFailure(PartitionTable.ROLLBACK, failure));
-    deleteRisks(namespace.getId(), limitMillis, ByteString.EMPTY);
+        failure -> Failures.reportFailure(table, failure));
   }
 
   private void deleteRisks(String namespaceId, long limitMillis, ByteString pageToken) {

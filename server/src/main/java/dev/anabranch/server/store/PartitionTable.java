@@ -28,6 +28,8 @@ public enum PartitionTable {
   PENDING_INPUT(0x11),
   /** (namespace ID, rollback sequence): a rollback record. */
   ROLLBACK(0x12),
+  /** (namespace ID, parts ID, index): a part of a rollback record, staged before its switch. */
+  ROLLBACK_PART(0x1d),
   /** (namespace ID, workflow ID, step key): an activity result of a losing branch. */
   SALVAGEABLE_STEP(0x13),
   /**

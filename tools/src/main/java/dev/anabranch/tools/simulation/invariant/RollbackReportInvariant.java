@@ -10,6 +10,7 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Each time a site abandons its winning branch, it reports a rollback that says so (R8). */
@@ -19,9 +20,10 @@ final class RollbackReportInvariant implements Invariant {
     for (FinalState.SiteState site : state.sites()) {
       for (WorkflowTree tree : state.trees()) {
         List<RollbackRecord> records =
-            site.rollbacks().stream()
-                .filter(record -> record.getWorkflowId().equals(tree.getWorkflowId()))
-                .toList();
+            joinParts(
+                site.rollbacks().stream()
+                    .filter(record -> record.getWorkflowId().equals(tree.getWorkflowId()))
+                    .toList());
         for (WorkflowTree.BranchSwitch branchSwitch : tree.getBranchSwitches(site.name())) {
           verify(
               records.stream().anyMatch(record -> reportsSwitch(record, branchSwitch)),
@@ -32,6 +34,34 @@ final class RollbackReportInvariant implements Invariant {
         }
       }
     }
+  }
+
+  /** Returns one record for the consecutive records of each switch, with their total content. */
+  private static List<RollbackRecord> joinParts(List<RollbackRecord> records) {
+    List<RollbackRecord> joined = new ArrayList<>();
+    for (RollbackRecord record : records) {
+      if (joined.isEmpty() || !isNextPart(joined.getLast(), record)) {
+        joined.add(record);
+        continue;
+      }
+      RollbackRecord earlier = joined.removeLast();
+      joined.add(
+          earlier.toBuilder()
+              .setSequence(record.getSequence())
+              .setTransitionCount(earlier.getTransitionCount() + record.getTransitionCount())
+              .addAllSteps(record.getStepsList())
+              .addAllInputs(record.getInputsList())
+              .build());
+    }
+    return joined;
+  }
+
+  private static boolean isNextPart(RollbackRecord earlier, RollbackRecord later) {
+    return later.getSequence() == earlier.getSequence() + 1
+        && later.getKind() == earlier.getKind()
+        && later.getForkId().equals(earlier.getForkId())
+        && later.getLosingTipId().equals(earlier.getLosingTipId())
+        && later.getWinningTipId().equals(earlier.getWinningTipId());
   }
 
   /** The batch of the switch can also have extended the old tip, or have switched again. */

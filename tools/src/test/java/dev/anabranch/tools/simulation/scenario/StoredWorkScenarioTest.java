@@ -1,23 +1,31 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.anabranch.protocol.reconciliation.RollbackKind;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.protocol.reconciliation.RolledBackStep;
+import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Header;
 import io.temporal.api.common.v1.Memo;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -231,25 +239,73 @@ final class StoredWorkScenarioTest extends MemoryFixture {
         .isEqualTo(runCount + 1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A switch describes all lost inputs and steps in one row, whose size has no bound",
-      withExceptions = AssertionError.class)
-  void switchDescribesALongTailInBoundedRows() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void switchDescribesALongTailInBoundedRows(boolean restartsDuringSwitch) {
     startWorkflow(createStart(WORKFLOW_ID, 1));
     scenario.awaitReplication();
     east.holdReplication();
-    for (int index = 0; index < 1_100; index++) {
-      east.getClient().signalWorkflow(WORKFLOW_ID, "x".repeat(1_000));
+    List<String> signalNames =
+        IntStream.range(0, 3_000).mapToObj(index -> "%01000d".formatted(index)).toList();
+    signalNames.forEach(name -> east.getClient().signalWorkflow(WORKFLOW_ID, name));
+    central.getClient().failOverByForce();
+    central.getClient().signalWorkflow(WORKFLOW_ID, "winning");
+    LiveObjects descriptions = new LiveObjects(RolledBackInput.class);
+
+    scenario.healFaults();
+    scenario
+        .getScheduler()
+        .runUntil("two pages of inputs", () -> countRows(PartitionTable.PENDING_INPUT) > 1_200);
+    assertThat(descriptions.countNewInstances()).isLessThan(1_200);
+    assertThat(countRows(PartitionTable.ROLLBACK_PART)).isGreaterThan(2);
+    if (restartsDuringSwitch) {
+      east.killNodes();
+      east.startNodes();
+    }
+    scenario.waitUntil("the switch", () -> countRows(PartitionTable.ROLLBACK) > 1);
+
+    List<RollbackRecord> records = east.getClient().listRollbacks();
+    assertThat(records).allMatch(record -> record.getSerializedSize() < MEBIBYTE / 2);
+    assertThat(records).extracting(RollbackRecord::getSequence).isSorted().doesNotHaveDuplicates();
+    assertThat(records.stream().flatMap(record -> record.getInputsList().stream()))
+        .extracting(RolledBackInput::getSignalName)
+        .containsExactlyElementsOf(signalNames);
+    assertThat(records)
+        .extracting(RollbackRecord::getKind, RollbackRecord::getForkId)
+        .containsOnly(
+            tuple(RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH, records.getLast().getForkId()));
+    scenario.finish();
+  }
+
+  @Test
+  void reportsStopAtTheLimitOnExecutions() {
+    String queueName = OversizedHistoryScenarioTest.QUEUE_NAME;
+    ManualTasks.startWorkflow(scenario, WORKFLOW_ID, queueName);
+    scenario.awaitReplication();
+    east.holdReplication();
+    ManualTasks.completeTask(
+        east.getClient(), queueName, List.of(OversizedHistoryScenarioTest.createActivity(0)));
+    OversizedHistoryScenarioTest.completeActivity(east.getClient(), TextPayloads.encodeText("x"));
+    Command.Builder marker =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER);
+    marker.getRecordMarkerCommandAttributesBuilder().setMarkerName("LocalActivity");
+    List<Command> commands = new ArrayList<>(Collections.nCopies(10_000, marker.build()));
+    commands.add(ManualTasks.createContinueAsNew());
+    for (int index = 0; index < 10; index++) {
+      ManualTasks.completeTask(east.getClient(), queueName, commands);
     }
     central.getClient().failOverByForce();
     central.getClient().signalWorkflow(WORKFLOW_ID, "winning");
 
     scenario.healFaults();
-    scenario.getScheduler().runUntil("the switch", () -> countRows(PartitionTable.ROLLBACK) > 0);
+    scenario.waitUntil("the switch", () -> countRows(PartitionTable.ROLLBACK) > 1);
 
-    assertThat(east.getClient().listRollbacks().getFirst().getSerializedSize())
-        .isLessThan(MEBIBYTE);
+    assertThat(east.getClient().listRollbacks().getFirst().getStepsList())
+        .extracting(RolledBackStep::getOutcome)
+        .containsExactly(StepOutcome.STEP_OUTCOME_UNKNOWN);
+    var report = east.getClient().listRepeatedSteps();
+    assertThat(report.getUnreadWorkflowCount()).isEqualTo(1);
+    assertThat(report.getLostLocalActivityCount()).isLessThan(100_000);
   }
 
   private List<WorkflowExecution> createRuns() {
