@@ -95,8 +95,19 @@ public final class AdjustableLoad implements AutoCloseable {
     return refusedStartCount.sumThenReset();
   }
 
+  /** Returns the executions of tracked workflows' steps after their first. */
   public long getRepeatedStepCount() {
-    return ledger.getRepeatedStepCount();
+    return ledger.getRepeatedStepCount() - ledger.getUntrackedStepCount();
+  }
+
+  /** Returns the attempts that followed an acknowledged completion of their step. */
+  public long getRepeatedSavedStepCount() {
+    return ledger.getRepeatedSavedStepCount();
+  }
+
+  /** Returns the steps of workflows whose start was refused, or that had completed. */
+  public long getUntrackedStepCount() {
+    return ledger.getUntrackedStepCount();
   }
 
   /** Returns the first few wrong results and failed calls. Complete after {@link #close}. */

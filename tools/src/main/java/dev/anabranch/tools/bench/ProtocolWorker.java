@@ -238,7 +238,9 @@ final class ProtocolWorker implements BenchWorker {
   }
 
   private void startActivityTask(PollActivityTaskQueueResponse task) {
-    byte[] result = ledger.executeStep(ScriptReplayer.decodePayloads(task.getInput()));
+    byte[] input = ScriptReplayer.decodePayloads(task.getInput());
+    ledger.recordAttempt(input, task.getAttempt());
+    byte[] result = ledger.executeStep(input);
     RespondActivityTaskCompletedRequest completion =
         RespondActivityTaskCompletedRequest.newBuilder()
             .setNamespace(client.getNamespace())
@@ -247,8 +249,11 @@ final class ProtocolWorker implements BenchWorker {
             .setResult(ScriptReplayer.encodePayloads(result))
             .build();
     threads.execute(
-        () ->
-            runCalls(
-                () -> callWithRetries(() -> service.respondActivityTaskCompleted(completion))));
+        () -> {
+          if (runCalls(
+              () -> callWithRetries(() -> service.respondActivityTaskCompleted(completion)))) {
+            ledger.recordAcknowledgement(result);
+          }
+        });
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,6 +23,11 @@ final class StepLedger {
     final int workflowIndex;
     private final long intendedStartMicros;
     private final BitSet executedSteps = new BitSet();
+    private final BitSet acknowledgedSteps = new BitSet(0);
+
+    /** The highest attempt of each step that was executed in another than its first. */
+    private final Map<Integer, Integer> lastAttempts = new HashMap<>(0);
+
     private boolean sequenceEnded;
 
     private Entry(int workflowIndex, long intendedStartMicros) {
@@ -64,12 +70,27 @@ final class StepLedger {
       notifyAll();
       return isFirst;
     }
+
+    /** An earlier attempt can be delivered late, so only a later one repeats a saved step. */
+    private synchronized boolean recordAttempt(int stepIndex, int attempt) {
+      if (attempt <= lastAttempts.getOrDefault(stepIndex, 1)) {
+        return false;
+      }
+      lastAttempts.put(stepIndex, attempt);
+      return acknowledgedSteps.get(stepIndex);
+    }
+
+    private synchronized void markAcknowledged(int stepIndex) {
+      acknowledgedSteps.set(stepIndex);
+    }
   }
 
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final AtomicInteger nextWorkflowIndex = new AtomicInteger();
   private final LongAdder stepCount = new LongAdder();
   private final LongAdder repeatedStepCount = new LongAdder();
+  private final LongAdder repeatedSavedStepCount = new LongAdder();
+  private final LongAdder untrackedStepCount = new LongAdder();
   private final Recorder stepLatencyMicros = new Recorder(3);
   private final Timeline timeline = new Timeline();
   private final boolean isShared;
@@ -142,9 +163,30 @@ final class StepLedger {
       recordStep(nowMicros - triggerMicros);
     } else {
       repeatedStepCount.increment();
+      untrackedStepCount.add(entry == null ? 1 : 0);
     }
     return new StepPayload(step.workflowIndex(), step.stepIndex(), nowMicros, endsSequence)
         .toBytes(true);
+  }
+
+  /** Call it before {@link #executeStep} if the worker also reports its acknowledgements. */
+  void recordAttempt(byte[] input, int attempt) {
+    if (attempt > 1) {
+      StepPayload step = StepPayload.decodeFrom(input, false);
+      Entry entry = entries.get(step.workflowIndex());
+      if (entry != null && entry.recordAttempt(step.stepIndex(), attempt)) {
+        repeatedSavedStepCount.increment();
+      }
+    }
+  }
+
+  /** Records that the server has acknowledged {@code result} of {@link #executeStep}. */
+  void recordAcknowledgement(byte[] result) {
+    StepPayload step = StepPayload.decodeFrom(result, true);
+    Entry entry = entries.get(step.workflowIndex());
+    if (entry != null) {
+      entry.markAcknowledged(step.stepIndex());
+    }
   }
 
   /** Returns the number of distinct steps executed. */
@@ -154,6 +196,16 @@ final class StepLedger {
 
   long getRepeatedStepCount() {
     return repeatedStepCount.sum();
+  }
+
+  /** Returns the repeated steps whose earlier attempt had been acknowledged. */
+  long getRepeatedSavedStepCount() {
+    return repeatedSavedStepCount.sum();
+  }
+
+  /** Returns the repeated steps whose workflow had been removed: completed, or refused. */
+  long getUntrackedStepCount() {
+    return untrackedStepCount.sum();
   }
 
   /** Returns the step latencies since the previous call. */

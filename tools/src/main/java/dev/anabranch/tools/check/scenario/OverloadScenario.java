@@ -20,7 +20,8 @@ import java.util.List;
 /**
  * Measures the active site's saturation throughput, offers three times as much for {@code
  * duration}, and measures the recovery. Then each {@link Interference} runs beside a moderate load.
- * The check fails after a failover, a wrong result or a failed call other than a refused start.
+ * The check fails after a failover, a wrong result, a repeated saved step or a failed call other
+ * than a refused start.
  *
  * @param pollerCount the concurrent polls per node and task kind
  */
@@ -91,6 +92,10 @@ public record OverloadScenario(Duration duration, int pollerCount) implements Sc
     }
     load.getFailures().forEach(run::addError);
     run.addCount("repeated steps of the load", load.getRepeatedStepCount());
+    run.addCount("steps of refused or completed workflows", load.getUntrackedStepCount());
+    if (load.getRepeatedSavedStepCount() > 0) {
+      run.addError(load.getRepeatedSavedStepCount() + " acknowledged steps of the load ran again");
+    }
     if (getFailoverVersion(run, site) != failoverVersion) {
       run.addError("the load caused a failover from " + site);
     }
