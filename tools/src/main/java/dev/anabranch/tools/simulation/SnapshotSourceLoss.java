@@ -3,17 +3,24 @@ package dev.anabranch.tools.simulation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -58,7 +65,32 @@ record SnapshotSourceLoss(Scenario scenario, List<SimulatedSite> survivors, Cove
       source.expectSecondFounding();
       scenario.healFaults();
       scenario.runFor(TIMEOUT);
+      recordReclaimedTrees(source);
     }
+  }
+
+  /** A tombstone does not wait for a retired site, whose snapshot then omits the workflow. */
+  private void recordReclaimedTrees(SimulatedSite replacedSite) {
+    Set<String> storedWorkflowIds = new HashSet<>();
+    for (SimulatedNode node : scenario.getNodes()) {
+      node.getMachine()
+          .getDisk()
+          .getRows()
+          .scan(
+              new byte[] {0},
+              new byte[] {-1},
+              (key, value) -> {
+                if (PartitionRows.isInTable(key, PartitionTable.TRANSITION)) {
+                  storedWorkflowIds.add(
+                      PartitionRows.parseRow(Transition.parser(), ByteString.copyFrom(value))
+                          .getWorkflowId());
+                }
+                return true;
+              });
+    }
+    scenario.getLedger().getTrees().stream()
+        .filter(tree -> !storedWorkflowIds.contains(tree.getWorkflowId()))
+        .forEach(tree -> scenario.getLedger().recordReclamation(replacedSite.getName(), tree));
   }
 
   private boolean isReplaceable(SimulatedSite source) {

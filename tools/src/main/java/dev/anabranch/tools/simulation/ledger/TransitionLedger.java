@@ -92,6 +92,17 @@ public final class TransitionLedger {
     return transitions;
   }
 
+  /** Exempts {@code site} from storing {@code tree}, provided that all its runs are deleted. */
+  public void recordReclamation(String site, WorkflowTree tree) {
+    StoredTransition tip = tree.getWinningTip();
+    if (tip.getDeletedRunIds().containsAll(tip.getRuns().keySet())) {
+      for (StoredTransition transition : tree.getTransitions()) {
+        transition.recordPurge(site, scheduler.getNowNanos());
+        transition.addSite(site, scheduler.getNowNanos());
+      }
+    }
+  }
+
   private StoredTransition resolveRow(String site, byte[] key, ByteString content) {
     Row row =
         rowsByKey.computeIfAbsent(

@@ -193,6 +193,31 @@ class TombstoneCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void replacedSiteContinuesAnIdThatWasReclaimedWhileItWasRetired() {
+    west.killNodes();
+    String deletedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    deleteRun(east, deletedRunId);
+    scenario.runFor(TOMBSTONE_RETENTION.multipliedBy(2));
+    assertThat(countRows(east, PartitionTable.WORKFLOW_HEAD)).isOne();
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("west").build());
+    scenario.runFor(TOMBSTONE_RETENTION.multipliedBy(2));
+    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    west.startNodes();
+    scenario.runFor(TOMBSTONE_RETENTION);
+
+    for (SimulatedSite site : scenario.getSites()) {
+      WORKFLOW_TABLES.forEach(table -> assertThat(countRows(site, table)).as("%s", table).isZero());
+    }
+    west.getClient().failOverGracefully();
+    String runId = west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+    scenario.getSites().forEach(site -> assertThat(getCurrentRunId(site)).isEqualTo(runId));
+  }
+
+  @Test
   void snapshotPagesOfTombstonesAreBoundedInBytes() {
     SplittableRandom random = new SplittableRandom(1);
     for (int index = 0; index < 16; index++) {
