@@ -16,12 +16,17 @@ import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.namespace.DirectorySnapshot;
+import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
 import dev.anabranch.server.store.PartitionTable;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -37,12 +42,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RestoreSource implements InitialState {
   private final BackupFiles files;
   private final RestoreInfo info;
+  private final DirectorySnapshot directory;
   private final Map<GroupId, SnapshotInfo> snapshots = new TreeMap<>();
   private final Map<GroupId, Long> readPositions = new ConcurrentHashMap<>();
 
-  private RestoreSource(BackupFiles files, RestoreInfo info) {
+  private RestoreSource(BackupFiles files, RestoreInfo info, DirectorySnapshot directory) {
     this.files = files;
     this.info = info;
+    this.directory = directory;
   }
 
   /**
@@ -70,21 +77,15 @@ public final class RestoreSource implements InitialState {
           "the backup's site had declared the other sites lost, so restoring it needs --all-sites-lost");
     }
     RestoreInfo.Builder info = RestoreInfo.newBuilder().setBackupId(manifest.getBackupId());
+    DirectorySnapshot directory =
+        readDirectory(files, manifest.getSnapshotsList().getLast().getId());
+    checkSites(directory, config.getSiteNames());
     if (areAllSitesLost || config.sites().size() == 1) {
-      DirectoryDelta header =
-          readDirectoryHeader(files, manifest.getSnapshotsList().getLast().getId());
-      for (SiteRecord site : header.getSitesList()) {
-        if (!config.getSiteNames().contains(site.getName())) {
-          throw new IOException(
-              "the backup's deployment has the site %s, but the configuration has only %s"
-                  .formatted(site.getName(), config.getSiteNames()));
-        }
-      }
       info.getDirectoryBuilder()
-          .setRevision(header.getRevision())
+          .setRevision(directory.getRevision())
           .setCreateMillis(Timestamps.toMillis(manifest.getCreateTime()));
     }
-    var source = new RestoreSource(files, info.build());
+    var source = new RestoreSource(files, info.build(), directory);
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
       if (snapshot.getId().hasPartition() || info.hasDirectory()) {
         source.snapshots.put(BackupFiles.getGroup(snapshot.getId()), snapshot);
@@ -94,6 +95,11 @@ public final class RestoreSource implements InitialState {
       source.snapshots.keySet().retainAll(Set.of(GroupId.GLOBAL_METADATA));
     }
     return source;
+  }
+
+  /** Returns the backup's namespaces, also if they are not restored. */
+  public DirectorySnapshot getDirectory() {
+    return directory;
   }
 
   @Override
@@ -116,9 +122,37 @@ public final class RestoreSource implements InitialState {
     return stored.chunk().getLast() ? markRestored(group, stored.chunk()) : stored.chunk();
   }
 
-  private static DirectoryDelta readDirectoryHeader(BackupFiles files, SnapshotId id)
+  /** A failover version names its site by the index in {@code configuredSites}. */
+  private static void checkSites(DirectorySnapshot directory, List<String> configuredSites)
       throws IOException {
-    var collector = new HeaderCollector();
+    for (SiteRecord site : directory.listSites()) {
+      if (!configuredSites.contains(site.getName())) {
+        throw new IOException(
+            "the backup's deployment has the site %s, but the configuration has only %s"
+                .formatted(site.getName(), configuredSites));
+      }
+    }
+    for (NamespaceRecord namespace : directory.listLiveNamespaces()) {
+      checkSiteIndex(namespace.getActiveSite(), namespace.getFailoverVersion(), configuredSites);
+      for (FailoverRecord failover : namespace.getFailoversList()) {
+        checkSiteIndex(failover.getSourceSite(), failover.getSourceVersion(), configuredSites);
+      }
+    }
+  }
+
+  private static void checkSiteIndex(String site, long version, List<String> configuredSites)
+      throws IOException {
+    int siteIndex = FailoverVersions.getSiteIndex(version);
+    if (configuredSites.indexOf(site) != siteIndex) {
+      throw new IOException(
+          "the backup's deployment has the site %s at index %d of its sites, but the configuration has %s"
+              .formatted(site, siteIndex, configuredSites));
+    }
+  }
+
+  private static DirectorySnapshot readDirectory(BackupFiles files, SnapshotId id)
+      throws IOException {
+    var collector = new DirectoryCollector();
     long position = 0;
     BackupFiles.StoredChunk stored;
     do {
@@ -126,7 +160,7 @@ public final class RestoreSource implements InitialState {
       WriteBatch.replayWrites(stored.chunk().getWrites(), collector);
       position = stored.endPosition();
     } while (!stored.chunk().getLast());
-    return collector.header;
+    return DirectorySnapshot.EMPTY.applyDelta(collector.directory.build());
   }
 
   private StateChunk markRestored(GroupId group, StateChunk lastChunk) {
@@ -152,14 +186,16 @@ public final class RestoreSource implements InitialState {
     }
   }
 
-  /** Finds the directory's header among the rows of the global group. A chunk has only puts. */
-  private static final class HeaderCollector implements KeyValueWriter {
-    private DirectoryDelta header = DirectoryDelta.getDefaultInstance();
+  /** Finds the directory among the rows of the global group. A chunk has only puts. */
+  private static final class DirectoryCollector implements KeyValueWriter {
+    private final DirectoryDelta.Builder directory = DirectoryDelta.newBuilder();
 
     @Override
     public void put(byte[] key, byte[] value) {
       if (Arrays.equals(key, MetadataTable.DIRECTORY_HEADER.startKey().build())) {
-        header = StoredRows.parseRow(DirectoryDelta.parser(), value);
+        directory.mergeFrom(StoredRows.parseRow(DirectoryDelta.parser(), value));
+      } else if (key[0] == MetadataTable.NAMESPACE.startKey().build()[0]) {
+        directory.addNamespaces(StoredRows.parseRow(NamespaceRecord.parser(), value));
       }
     }
 

@@ -1,6 +1,8 @@
 package dev.anabranch.server.failover;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.Empty;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -18,9 +20,12 @@ import dev.anabranch.server.namespace.MetadataTable;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -34,8 +39,11 @@ import org.slf4j.LoggerFactory;
  *   <li>A site's copy also arrives with its lease, so it can be ahead of the replicas from which
  *       the group resumes after the loss of most of its disks. The group adopts the newest copy,
  *       and waits for a silent site that can have the only one.
- *   <li>After a restore no copy exists. The group skips as many revisions and failovers as the wall
- *       clock has milliseconds, because nothing else distinguishes two restores of one backup.
+ *   <li>The backup of a site that is being restored is a copy too. It proves nothing about later
+ *       revisions, so it does not end that wait.
+ *   <li>After a restore of all sites no copy exists. The group skips as many revisions and
+ *       failovers as the wall clock has milliseconds, because nothing else distinguishes two
+ *       restores of one backup.
  *   <li>The backup of a namespace's site can predate its join, so the sites that it has recently
  *       moved away from hand over theirs.
  * </ul>
@@ -71,26 +79,59 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
         .thenCompose(
             stored ->
                 readCopies(stored)
-                    .thenApplyAsync(
-                        copies -> {
-                          copies.values().forEach(this::adoptCopy);
-                          adoptCopy(
-                              context
-                                  .cache()
-                                  .getSnapshot()
-                                  .createDelta(store.getStaged().getRevision()));
-                          if (stored.hasRestarted()) {
-                            session.put(restartKey, restartId);
-                          }
-                          if (stored.isRestored()) {
-                            skipLostHistory(stored.backupMillis().orElseThrow());
-                            session.delete(restoredKey);
-                          }
-                          return store;
-                        },
-                        context.runtime().getControlLoop()))
+                    .thenCompose(
+                        copies ->
+                            readBackups(stored)
+                                .thenAcceptAsync(
+                                    backups -> stageRecovery(stored, copies.values(), backups),
+                                    context.runtime().getControlLoop())))
         .thenCompose(_ -> store.awaitCommit())
         .thenApply(_ -> store);
+  }
+
+  private void stageRecovery(
+      StoredState stored, Collection<DirectoryDelta> copies, List<DirectoryDelta> backups) {
+    copies.forEach(this::adoptCopy);
+    adoptCopy(context.cache().getSnapshot().createDelta(store.getStaged().getRevision()));
+    backups.stream()
+        .filter(this::hasKnownNamespaces)
+        .max(Comparator.comparingLong(DirectoryDelta::getRevision))
+        .ifPresent(this::adoptBackup);
+    if (stored.hasRestarted()) {
+      session.put(
+          MetadataTable.COMPARED_RESTART.startKey().build(),
+          Longs.toByteArray(session.getRestartId()));
+    }
+    if (stored.isRestored()) {
+      skipLostHistory(stored.backupMillis().orElseThrow());
+      session.delete(MetadataTable.RESTORED.startKey().build());
+    }
+  }
+
+  /**
+   * Asks the voters, which have just elected this leader. A restored site can still lack its own.
+   */
+  private CompletableFuture<List<DirectoryDelta>> readBackups(StoredState stored) {
+    List<NodeId> voters =
+        context.isMultiSite() && stored.hasRestarted() && !stored.isRestored()
+            ? context.topology().getGlobalVoters()
+            : List.of();
+    return Futures.collectAll(voters.stream().map(this::readBackup).toList());
+  }
+
+  private CompletableFuture<DirectoryDelta> readBackup(NodeId voter) {
+    return context
+        .transport()
+        .call(voter, DirectoryClient.READ_BACKUP, Empty.getDefaultInstance(), READ_TIMEOUT)
+        .exceptionally(_ -> DirectoryDelta.getDefaultInstance());
+  }
+
+  /** A record is never removed, so a backup that lacks one is older or of another deployment. */
+  private boolean hasKnownNamespaces(DirectoryDelta backup) {
+    Set<String> backupIds =
+        Set.copyOf(Lists.transform(backup.getNamespacesList(), NamespaceRecord::getId));
+    return store.getStaged().listNamespaces().stream()
+        .allMatch(namespace -> backupIds.contains(namespace.getId()));
   }
 
   /** Completes with the copy of each site that has answered. */
@@ -160,6 +201,26 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
           copy.getRevision());
       store.stageDelta(copy);
     }
+  }
+
+  /** The records get a new revision, because the backup of a last running site has altered them. */
+  private void adoptBackup(DirectoryDelta backup) {
+    long revision = store.getStaged().getRevision();
+    if (backup.getRevision() <= revision) {
+      return;
+    }
+    LOGGER.warn(
+        "The global group has lost the revisions after {}; adopting a restored site's backup at revision {}",
+        revision,
+        backup.getRevision());
+    DirectoryChange change =
+        new DirectoryChange(store.getStaged(), backup.getRevision() - revision);
+    backup.getNamespacesList().stream()
+        .filter(namespace -> namespace.getRevision() > revision)
+        .forEach(namespace -> change.putNamespace(namespace.toBuilder()));
+    backup.getSitesList().forEach(change::putSite);
+    change.raiseFormatVersion(backup.getFormatVersion());
+    store.stageDelta(change.buildDelta());
   }
 
   private void skipLostHistory(long backupMillis) {

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.server.config.NodeConfig.InitialNamespace;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
+import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.TimeGauge;
@@ -26,6 +27,7 @@ public final class FailoverModule {
       GroupRouter router,
       Topology topology,
       List<InitialNamespace> initialNamespaces,
+      DirectorySnapshot backupDirectory,
       int maxFormatVersion) {
     EventLoop controlLoop = runtime.getControlLoop();
     String localSite = topology.getLocalNode().site();
@@ -39,6 +41,12 @@ public final class FailoverModule {
     SiteMetadataLeader.hostService(context);
     FormatUpgrader.registerHandler(transport, maxFormatVersion);
 
+    transport.register(
+        DirectoryClient.READ_BACKUP,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                (authority.isSiteRegistered() ? DirectorySnapshot.EMPTY : backupDirectory)
+                    .createDelta(0)));
     LeaseVoter voter = new LeaseVoter(runtime, topology, cache, directoryClient);
     transport.register(
         LeaseProtocol.GRANT,

@@ -43,6 +43,13 @@ public final class DirectoryClient {
           DirectoryRevision.parser(),
           DirectoryDelta.parser());
 
+  /**
+   * Served by every node, which returns the backup's directory while its site is being restored.
+   */
+  public static final PeerMethod<Empty, DirectoryDelta> READ_BACKUP =
+      new PeerMethod<>(
+          "directory.read-backup", TrafficClass.CONTROL, Empty.parser(), DirectoryDelta.parser());
+
   /** Served by a site's metadata leader. */
   public static final PeerMethod<Empty, SurvivorDeclaration> READ_DECLARATION =
       new PeerMethod<>(

@@ -16,6 +16,7 @@ import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.server.admin.AdminModule;
 import dev.anabranch.server.backup.BackupApi;
+import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.backup.SnapshotService;
 import dev.anabranch.server.batch.BatchCalls;
 import dev.anabranch.server.batch.BatchJobs;
@@ -32,6 +33,7 @@ import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.leader.PartitionHost;
+import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.outbox.OutboxModule;
 import dev.anabranch.server.partition.PartitionOptions;
@@ -100,6 +102,7 @@ public final class Node implements AutoCloseable {
             router,
             topology,
             config.namespaces(),
+            getBackupDirectory(environment),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     PartitionHost partitionHost = createPartitionHost(config, environment);
@@ -167,6 +170,12 @@ public final class Node implements AutoCloseable {
         site -> failover.getDirectory().getSnapshot().getSite(site).getRetired());
     new AdminModule(runtime, membership, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
+  }
+
+  private static DirectorySnapshot getBackupDirectory(NodeEnvironment environment) {
+    return environment.consensusOptions().initialState() instanceof RestoreSource backup
+        ? backup.getDirectory()
+        : DirectorySnapshot.EMPTY;
   }
 
   private void wireBackup(NodeRuntime runtime, NodeConfig config) {

@@ -192,6 +192,11 @@ public final class Scenario {
     runFor(Duration.ofSeconds(1));
     getNodes().forEach(node -> node.getMachine().getDisk().wipe());
     sites.keySet().forEach(monitor::observeLossOfAllDisks);
+    expectLossOfGlobalLog();
+  }
+
+  /** For the loss of every replica with the global group's latest terms and entries. */
+  public void expectLossOfGlobalLog() {
     // The invariants record the global group under the empty site name.
     monitor.observeLossOfAllDisks("");
   }
