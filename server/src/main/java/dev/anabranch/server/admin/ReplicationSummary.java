@@ -157,7 +157,7 @@ record ReplicationSummary(
             .setFirstVersion(failover.getSourceVersion())
             .setTargetVersion(failover.getTargetVersion())
             .setOpenPartitionCount(partitionCount - parts.size())
-            .setLost(failover.getSourceLost());
+            .setLost(failover.getSourceLost() && !isComplete(failover));
     if (parts.isEmpty()) {
       return window.build();
     }
@@ -170,6 +170,14 @@ record ReplicationSummary(
       }
     }
     return window.build();
+  }
+
+  private boolean isComplete(FailoverRecord failover) {
+    return partitions.size() == partitionCount
+        && partitions.stream()
+            .allMatch(
+                partition ->
+                    partition.getCompleteVersionsList().contains(failover.getSourceVersion()));
   }
 
   private static PeerLag addLags(PeerLag first, PeerLag second) {

@@ -3,6 +3,7 @@ package dev.anabranch.server.replication;
 import com.google.common.collect.Maps;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
 import dev.anabranch.protocol.replication.AcceptanceBound;
@@ -94,6 +95,7 @@ final class ActivationQuorum {
       return !fences.isRecoveringFromDiskLoss(namespace.getId());
     }
     return current != null
+        && responsesBySite.keySet().containsAll(listTailSources(current))
         && (!needsStrandedTails() || caughtUpSites.containsAll(responsesBySite.keySet()))
         && SiteQuorums.isActivationQuorum(
             current,
@@ -216,6 +218,23 @@ final class ActivationQuorum {
                 .getOrDefault(site, VersionFenceResponse.getDefaultInstance())
                 .getCompletedBarrierRevision();
     return completedRevision >= barrierRevision;
+  }
+
+  /**
+   * Returns the sites that can have the only copy of a tail for which {@link TailRecovery} waits.
+   */
+  private List<String> listTailSources(NamespaceRecord current) {
+    long versionLimit = fences.getMissingTailsBeforeVersion(namespace.getId());
+    Set<Long> completeVersions =
+        new CompleteVersions(session, logs, fences).listVersions(namespace.getId());
+    return current.getFailoversList().stream()
+        .filter(CompleteVersions::canHaveTailAtSource)
+        .filter(failover -> failover.getSourceVersion() < versionLimit)
+        .filter(failover -> !completeVersions.contains(failover.getSourceVersion()))
+        .map(FailoverRecord::getSourceSite)
+        .filter(site -> current.getSitesList().contains(site))
+        .filter(site -> !site.equals(session.getLocalSite()))
+        .toList();
   }
 
   /** A recovering partition can have shown a stranded tail that only other sites still store. */

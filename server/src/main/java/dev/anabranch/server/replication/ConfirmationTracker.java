@@ -27,6 +27,7 @@ final class ConfirmationTracker {
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final VersionFences fences;
+  private final CompleteVersions completeVersions;
   private final ConditionWaiters waiters;
   private final Map<OriginLog, PeerReports> reportsByLog = new HashMap<>();
 
@@ -34,6 +35,7 @@ final class ConfirmationTracker {
     this.session = session;
     this.logs = logs;
     this.fences = fences;
+    this.completeVersions = new CompleteVersions(session, logs, fences);
     this.waiters = new ConditionWaiters(session);
     logs.addCommitListener(this::releaseWaiters);
   }
@@ -78,7 +80,7 @@ final class ConfirmationTracker {
           .setAcceptedSequence(getAcceptedSequence(session.getLocalSite(), log))
           .setConfirmedSequence(getConfirmedSequence(log));
     }
-    return namespace;
+    return namespace.addAllCompleteVersions(completeVersions.listVersions(namespaceId));
   }
 
   /** Returns false while this site's accepted sequences can rise without a change of a log. */
@@ -109,6 +111,7 @@ final class ConfirmationTracker {
   /** A site of format version 1 has no fences, and accepts whatever it stores. */
   void recordExchange(SiteWatermarks report) {
     for (NamespaceWatermarks namespace : report.getNamespacesList()) {
+      completeVersions.recordReport(namespace);
       for (int index = 0; index < namespace.getWatermarksCount(); index++) {
         Watermark stored = namespace.getWatermarks(index);
         OriginLog log = logs.findLog(namespace.getNamespaceId(), stored.getFailoverVersion());

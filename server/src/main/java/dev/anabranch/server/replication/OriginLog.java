@@ -180,6 +180,10 @@ final class OriginLog {
     storeDescriptor(descriptor.toBuilder().setChangeIndex(range).build());
   }
 
+  void addCompleteVersion(long earlierVersion) {
+    storeDescriptor(descriptor.toBuilder().addCompleteVersions(earlierVersion).build());
+  }
+
   void addDrainedSite(String site) {
     if (!descriptor.getDrainedSitesList().contains(site)) {
       storeDescriptor(descriptor.toBuilder().addDrainedSites(site).build());

@@ -26,6 +26,8 @@ record StatusReporter(
             .setMissingTails(fences.getMissingTailsBeforeVersion(namespaceId) > 0)
             .setNeedsDetachment(fences.needsDetachment(namespaceId))
             .addAllAwaitedSites(activator.listAwaitedSites(namespaceId))
+            .addAllCompleteVersions(
+                new CompleteVersions(session, logs, fences).listVersions(namespaceId))
             .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));
     for (LogStatus log : logs.describeLogs(namespaceId)) {
       long version = log.getWatermark().getFailoverVersion();

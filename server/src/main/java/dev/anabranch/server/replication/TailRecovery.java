@@ -30,7 +30,7 @@ final class TailRecovery {
     this.fences = fences;
   }
 
-  /** An activation at this site ends the wait too. */
+  /** An activation at this site, which waits for the sources of the tails, ends the wait too. */
   void handleNamespaceChange(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     if (namespace == null

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import java.time.Duration;
@@ -11,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -67,22 +67,42 @@ class ShownTailTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "If no complete site has a lease, a wiped site becomes active without a stranded tail that it had shown",
-      withExceptions = AssertionError.class)
   void siteThatBecomesActiveServesNoShorterHistory() {
     String stranded = showTailAndWipeWest();
+    killEastAndWipeCentral();
+
+    scenario.healFaults();
+
+    west.getClient().awaitActive();
+    assertThat(getSignals(west)).containsExactly(stranded);
+  }
+
+  @Test
+  void retirementOfTheSourceOfTheTailEndsTheWaitOfAnActivation() {
+    showTailAndWipeWest();
+    killEastAndWipeCentral();
+
+    west.getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("east").build());
+
+    west.getClient().awaitActive();
+    assertThat(west.getClient().describeNamespace().getWindows(0).getLost()).isTrue();
+  }
+
+  /** West is selected, and waits for east. */
+  private void killEastAndWipeCentral() {
     east.killNodes();
     scenario.runFor(SETTLING_TIME);
     central.killNodes();
     central.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
     central.startNodes();
     scenario.runFor(SETTLING_TIME);
-
-    west.getClient().awaitActive();
-
-    assertThat(getSignals(west)).containsExactly(stranded);
+    var description = west.getClient().describeNamespace();
+    assertThat(description.getNamespace().getActiveSite()).isEqualTo("west");
+    assertThat(description.getAwaitedSitesList()).containsExactly("east");
+    SiteRestartCasesTest.assertReadsAreRefused(west.getClient());
   }
 
   /** Returns the signal of the tail, which then only east has. */

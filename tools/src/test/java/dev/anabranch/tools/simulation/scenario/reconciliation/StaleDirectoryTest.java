@@ -17,13 +17,15 @@ import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command or a report at a site whose directory is late or incomplete. */
 class StaleDirectoryTest extends ThreeSiteFixture {
@@ -74,22 +76,55 @@ class StaleDirectoryTest extends ThreeSiteFixture {
     assertThat(result).isCompletedWithValueMatching(directory -> directory.getRevision() == 7);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A window whose tail had arrived is reported as lost once its source loses its disks",
-      withExceptions = AssertionError.class)
-  void windowWhoseTailHasArrivedIsNotReportedAsLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowWhoseTailHasArrivedIsNotReportedAsLost(boolean hasTail) {
     startReplicated(AWAIT_RELEASE);
+    NetworkFault hold = east.holdReplication();
+    if (hasTail) {
+      sendSignal(east, "stranded");
+    }
     central.getClient().failOverByForce();
+    hold.heal();
     scenario.runFor(SETTLING_TIME);
 
+    wipeEast();
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(site.getClient().describeNamespace().getWindowsList())
+          .as(site.getName())
+          .map(LagWindow::getLost)
+          .containsExactly(false);
+    }
+  }
+
+  @Test
+  void windowStaysLostAfterItsWipedSourceHasCaughtUp() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault cut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("east")));
+    sendSignal(east, "stranded");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    cut.heal();
+    scenario.expectLossOfUnsavedHistory();
+
+    wipeEast();
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(getSignals(site)).isEmpty();
+      assertThat(site.getClient().describeNamespace().getWindowsList())
+          .as(site.getName())
+          .map(LagWindow::getLost)
+          .containsExactly(true);
+    }
+  }
+
+  private void wipeEast() {
     east.killNodes();
     east.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
     east.startNodes();
     scenario.runFor(SETTLING_TIME);
-
-    assertThat(central.getClient().describeNamespace().getWindowsList())
-        .noneMatch(LagWindow::getLost);
   }
 
   private static void deleteFreight(SimulatedSite site) {
