@@ -22,12 +22,11 @@ could close first and the signal became late. The completion of that task now fi
 any signal. `ReinjectionOrderTest.runDoesNotCloseWithoutTheSignalsThatWaitForItsUpdates` shows it. That costs a further commit, and a refused
 close gives the next task both the update and the signal.
 
-**Exception:** A signal that reopens a run arrives in one task with the updates that had found the run closed. A task without the
-signal would close the run again.
-
 **Regression (k-5):** A termination behind a held signal waited for a worker too (the same tester). A pass that finds one now holds nothing:
 `RepeatedUpdateTest.terminationBehindAnUpdateAndSignalsNeedsNoWorker`.
 
 **Regression (n-1):** The buffered signal also refused a continue-as-new, which reversed the order for the usual entity workflow (found by an
 independent tester, a model). Such a completion now buffers nothing, and the held inputs go to the new run, without pacing, before the
 worker gets its response: `ReinjectionTest.heldSignalDoesNotPreventTheContinueAsNewThatFollowsItsUpdate`.
+
+The buffering before each completion has since been [removed](n-4-held-signal-after-a-failback.md).

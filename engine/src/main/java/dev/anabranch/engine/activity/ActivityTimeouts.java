@@ -39,13 +39,16 @@ public final class ActivityTimeouts {
         activity.getScheduledTimeMillis(), activity.getAttributes().getScheduleToCloseTimeout());
   }
 
+  public static boolean isTimeoutDue(Decision decision, PendingActivity activity) {
+    return getTimeoutMillis(activity, getEarliestTimeout(activity)) <= decision.getTimeMillis();
+  }
+
   /** Records the timeouts and backoffs that have elapsed. Returns whether any activity ended. */
   public static boolean fireDueDeadlines(Decision decision) {
     boolean hasClosedActivity = false;
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
-      TimeoutType type = getEarliestTimeout(activity);
-      if (getTimeoutMillis(activity, type) <= decision.getTimeMillis()) {
-        hasClosedActivity |= timeOutAttempt(decision, activity, type);
+      if (isTimeoutDue(decision, activity)) {
+        hasClosedActivity |= timeOutAttempt(decision, activity, getEarliestTimeout(activity));
       } else if (getDeadlineMillis(activity) <= decision.getTimeMillis()) {
         decision.appendRecord(
             TransitionRecord.newBuilder()

@@ -1,23 +1,24 @@
 package dev.anabranch.engine.reconciliation;
 
 import com.google.common.collect.Iterables;
+import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import io.temporal.api.command.v1.Command;
-import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.List;
 
 /**
  * Keeps a re-injected signal or cancellation behind the updates that preceded it, because a
- * workflow task delivers its updates after its events. The input stays pending until a worker
- * completes the task of those updates, and is buffered just before that. So the next task has it,
- * and the run cannot close without it.
+ * workflow task delivers its updates after its events. The input stays pending until a worker has
+ * accepted or rejected those updates, or until the chain would close without it.
  */
 public final class HeldInputs {
   private HeldInputs() {}
@@ -27,33 +28,43 @@ public final class HeldInputs {
     return Runs.isOpen(state.getRun()) && Updates.hasReinjectedUpdate(state.getRun());
   }
 
-  /** Returns whether {@code input} stays pending while no task is being completed. */
+  /** Returns whether {@code input} stays pending while the chain is not closing. */
   public static boolean awaitsUpdates(WorkflowState state, WorkflowInput input) {
     return hasUndecidedUpdate(state) && isSignalOrCancel(input.getEvent());
   }
 
-  /** Returns whether {@code input} stays pending while the task completes with {@code commands}. */
-  public static boolean outlastsCompletion(
-      WorkflowState state, WorkflowInput input, List<Command> commands) {
+  /**
+   * Returns whether {@code request} is valid and leaves no open run to take the pending inputs.
+   * Appends nothing.
+   */
+  public static boolean closesChain(
+      Decision decision, TaskToken token, RespondWorkflowTaskCompletedRequest request) {
+    int recordCount = decision.getRecordCount();
+    boolean closesChain =
+        WorkflowTaskCompletionHandler.handleCompletion(decision, token, request).rejection() == null
+            && !decision.hasOpenRun();
+    decision.truncateRecords(recordCount);
+    return closesChain;
+  }
+
+  /**
+   * Returns whether {@code input} stays pending although the started task closes the chain. That
+   * holds only if an earlier input already refuses the close.
+   */
+  public static boolean followsRefusedClose(WorkflowState state, WorkflowInput input) {
     RunState run = state.getRun();
-    HistoryEvent event = input.getEvent();
-    boolean failsTask =
-        event.hasWorkflowExecutionTerminatedEventAttributes()
-            || EventBuffer.exceedsLimits(
-                Iterables.concat(run.getBufferedEventsList(), List.of(event)));
+    if (!Runs.hasStartedTask(run)) {
+      return awaitsUpdates(state, input);
+    }
+    boolean overflowsBuffer =
+        run.getBufferedEventsCount() > 0
+            && EventBuffer.exceedsLimits(
+                Iterables.concat(run.getBufferedEventsList(), List.of(input.getEvent())));
     boolean awaitsNextTask =
-        isSignalOrCancel(event)
+        isSignalOrCancel(input.getEvent())
             && run.getUpdatesList().stream()
-                .anyMatch(update -> update.hasReinjection() && !update.getDelivered())
-            && commands.stream().noneMatch(HeldInputs::closesRun);
-    // The next run takes the input. A refused continue-as-new would reverse the order.
-    boolean continuesAsNew =
-        commands.stream()
-            .anyMatch(
-                command ->
-                    command.getCommandType()
-                        == CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION);
-    return !Runs.hasStartedTask(run) || failsTask || awaitsNextTask || continuesAsNew;
+                .anyMatch(update -> update.hasReinjection() && !update.getDelivered());
+    return overflowsBuffer || awaitsNextTask;
   }
 
   /**
@@ -68,15 +79,5 @@ public final class HeldInputs {
   private static boolean isSignalOrCancel(HistoryEvent event) {
     return event.hasWorkflowExecutionSignaledEventAttributes()
         || event.hasWorkflowExecutionCancelRequestedEventAttributes();
-  }
-
-  private static boolean closesRun(Command command) {
-    return switch (command.getCommandType()) {
-      case COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION,
-          COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION,
-          COMMAND_TYPE_CANCEL_WORKFLOW_EXECUTION ->
-          true;
-      default -> false;
-    };
   }
 }

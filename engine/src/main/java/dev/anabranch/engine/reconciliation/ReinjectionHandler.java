@@ -17,6 +17,7 @@ import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.versioning.OverrideHandler;
@@ -105,14 +106,29 @@ public final class ReinjectionHandler {
   }
 
   /**
+   * Reopens the run ahead of the signal {@code input} if updates have found it closed, so that the
+   * signal can wait for them. Appends nothing otherwise.
+   *
+   * @param history as for {@link #reinjectInput}
+   */
+  public static void reopenForEarlierUpdates(
+      Decision decision, WorkflowInput input, List<HistoryEvent> history) {
+    if (requiresHistory(decision.getState(), input)
+        && !startsChain(decision, input)
+        && hasUpdate(decision.getRun().getInputsAfterCloseList())) {
+      reopenRun(decision, history);
+    }
+  }
+
+  /**
    * Delivers {@code input} if a run can receive it, and records it as late or refused otherwise.
    *
    * @param history all events of the current run if {@link #requiresHistory}, otherwise ignored
    */
   public static InputDisposition reinjectInput(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
-    // An input on a losing branch shows that the failover was not graceful.
-    WorkflowTaskFailures.replaceTaskOfEarlierVersion(decision);
+    WorkflowTaskFailures.replaceTaskOfEarlierVersion(
+        decision, input.getReceipt().getOriginId().getFailoverVersion());
     boolean isSignal = input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
     if (isSignal ? deliverSignal(decision, input, history) : deliverOtherInput(decision, input)) {
       return INPUT_DISPOSITION_DELIVERED;
@@ -151,19 +167,35 @@ public final class ReinjectionHandler {
   private static boolean deliverSignal(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
     if (!decision.hasOpenRun()) {
-      InputReceipt receipt = input.getReceipt();
-      if (receipt.hasStart() && StartHandler.findConflict(decision, receipt.getStart()) == null) {
-        StartHandler.beginChain(decision, receipt.getStart());
+      if (startsChain(decision, input)) {
+        StartHandler.beginChain(decision, input.getReceipt().getStart());
       } else if (requiresHistory(decision.getState(), input)) {
-        List<WorkflowInput> earlierInputs = decision.getRun().getInputsAfterCloseList();
-        ResetHandler.reopenRun(decision, history, REOPEN_REASON);
-        earlierInputs.forEach(earlier -> deliverOtherInput(decision, earlier));
+        reopenRun(decision, history);
       } else {
         return false;
       }
     }
     EventBuffer.deliverInput(decision, copyEvent(decision, input), copyReceipt(input));
     return true;
+  }
+
+  private static boolean startsChain(Decision decision, WorkflowInput signal) {
+    InputReceipt receipt = signal.getReceipt();
+    return receipt.hasStart() && StartHandler.findConflict(decision, receipt.getStart()) == null;
+  }
+
+  private static void reopenRun(Decision decision, List<HistoryEvent> history) {
+    List<WorkflowInput> earlierInputs = decision.getRun().getInputsAfterCloseList();
+    ResetHandler.reopenRun(decision, history, REOPEN_REASON);
+    if (hasUpdate(earlierInputs)) {
+      // The task that repeats the last one must not be speculative.
+      WorkflowTaskScheduler.notifyWorkflow(decision);
+    }
+    earlierInputs.forEach(earlier -> deliverOtherInput(decision, earlier));
+  }
+
+  private static boolean hasUpdate(List<WorkflowInput> inputs) {
+    return inputs.stream().anyMatch(input -> Updates.findRequest(input.getEvent()) != null);
   }
 
   private static boolean deliverOtherInput(Decision decision, WorkflowInput input) {

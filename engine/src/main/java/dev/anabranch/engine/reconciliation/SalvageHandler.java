@@ -3,9 +3,12 @@ package dev.anabranch.engine.reconciliation;
 import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.engine.activity.CompletedInputs;
+import dev.anabranch.engine.activity.StandaloneActivityHandler;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -51,11 +54,22 @@ public final class SalvageHandler {
                     || findByInput(state, activity, stepsByKey.values()).isPresent());
   }
 
+  /** Salvages without regard to pending inputs. */
+  public static void salvageSteps(Decision decision, Map<Long, CompletedStep> stepsByKey) {
+    salvageSteps(decision, stepsByKey, null);
+  }
+
   /**
    * Ends each pending activity for which {@code stepsByKey} has an outcome, in the order of the
-   * outcomes.
+   * outcomes. One that followed a pending input waits for it while the activity's timeouts allow,
+   * because the run could otherwise take another path, or close before it has all inputs.
+   *
+   * @param minPendingOriginId a lower bound on the origins of the pending inputs, if there are any
    */
-  public static void salvageSteps(Decision decision, Map<Long, CompletedStep> stepsByKey) {
+  public static void salvageSteps(
+      Decision decision,
+      Map<Long, CompletedStep> stepsByKey,
+      @Nullable TransitionId minPendingOriginId) {
     List<Match> matches = new ArrayList<>();
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       CompletedStep step = findByPosition(decision.getRun(), activity, stepsByKey);
@@ -64,13 +78,37 @@ public final class SalvageHandler {
       }
     }
     matches.sort(Comparator.comparing(Match::step, OUTCOME_ORDER));
-    matches.forEach(match -> completeActivity(decision, match.activity(), match.step()));
+    matches.forEach(match -> salvageOrWait(decision, match, minPendingOriginId));
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
-      if (Activities.isSalvagedByInput(decision, activity)) {
+      if (Activities.isSalvagedByInput(decision, activity)
+          && findByPosition(decision.getRun(), activity, stepsByKey) == null) {
         findByInput(decision.getState(), activity, stepsByKey.values())
-            .ifPresent(step -> completeActivity(decision, activity, step));
+            .ifPresent(
+                step -> salvageOrWait(decision, new Match(activity, step), minPendingOriginId));
       }
     }
+  }
+
+  private static void salvageOrWait(
+      Decision decision, Match match, @Nullable TransitionId minPendingOriginId) {
+    TransitionId outcomeId =
+        TransitionId.newBuilder()
+            .setFailoverVersion(match.step().getFailoverVersion())
+            .setOriginSequence(match.step().getOriginSequence())
+            .build();
+    if (minPendingOriginId == null
+        || !TransitionIds.isAfter(outcomeId, minPendingOriginId)
+        || StandaloneActivityHandler.isStandalone(decision.getRun())
+        || hasOwnAttempt(match.activity(), match.step())
+        || !tryKeepPending(decision, match.activity())) {
+      completeActivity(decision, match.activity(), match.step());
+    }
+  }
+
+  /** Returns whether {@code activity} is neither dispatched nor timed out by this decision. */
+  private static boolean tryKeepPending(Decision decision, PendingActivity activity) {
+    return !ActivityTimeouts.isTimeoutDue(decision, activity)
+        && (!Activities.isDispatchable(activity) || tryPostponeStep(decision, activity));
   }
 
   /** Returns whether {@link #postponeSteps} can have an effect. */
@@ -87,22 +125,29 @@ public final class SalvageHandler {
    */
   public static void postponeSteps(Decision decision) {
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
-      long ageMillis = decision.getTimeMillis() - activity.getScheduledTimeMillis();
-      long retryMillis =
-          decision.getTimeMillis()
-              + Math.clamp(ageMillis / 4, MIN_POSTPONEMENT_MILLIS, MAX_POSTPONEMENT_MILLIS);
       if (Activities.isDispatchable(activity)
-          && (followsLosingBranch(decision) || Activities.isSalvagedByInput(decision, activity))
-          && retryMillis - activity.getScheduledTimeMillis()
-              < ActivityTimeouts.getExpirationMillis(activity) - retryMillis) {
-        decision.appendRecord(
-            TransitionRecord.newBuilder()
-                .setActivityModified(
-                    ActivityModified.newBuilder()
-                        .setScheduledEventId(activity.getScheduledEventId())
-                        .setRetryTimeMillis(retryMillis)));
+          && (followsLosingBranch(decision) || Activities.isSalvagedByInput(decision, activity))) {
+        tryPostponeStep(decision, activity);
       }
     }
+  }
+
+  private static boolean tryPostponeStep(Decision decision, PendingActivity activity) {
+    long ageMillis = decision.getTimeMillis() - activity.getScheduledTimeMillis();
+    long retryMillis =
+        decision.getTimeMillis()
+            + Math.clamp(ageMillis / 4, MIN_POSTPONEMENT_MILLIS, MAX_POSTPONEMENT_MILLIS);
+    if (retryMillis - activity.getScheduledTimeMillis()
+        >= ActivityTimeouts.getExpirationMillis(activity) - retryMillis) {
+      return false;
+    }
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setActivityModified(
+                ActivityModified.newBuilder()
+                    .setScheduledEventId(activity.getScheduledEventId())
+                    .setRetryTimeMillis(retryMillis)));
+    return true;
   }
 
   /** Returns the lost step that is no longer needed once the winner has {@code receipt}. */
@@ -128,12 +173,14 @@ public final class SalvageHandler {
       return null;
     }
     // An attempt that the winner has started decides itself: no lost compensation has undone it.
-    boolean hasOwnAttempt =
-        Math.max(
-                activity.getStartTransitionId().getFailoverVersion(),
-                activity.getFailedAttemptVersion())
-            > step.getFailoverVersion();
-    return step.hasFailureEvent() && hasOwnAttempt ? null : step;
+    return step.hasFailureEvent() && hasOwnAttempt(activity, step) ? null : step;
+  }
+
+  private static boolean hasOwnAttempt(PendingActivity activity, CompletedStep step) {
+    return Math.max(
+            activity.getStartTransitionId().getFailoverVersion(),
+            activity.getFailedAttemptVersion())
+        > step.getFailoverVersion();
   }
 
   private static Optional<CompletedStep> findByInput(
@@ -152,7 +199,7 @@ public final class SalvageHandler {
 
   private static void completeActivity(
       Decision decision, PendingActivity activity, CompletedStep step) {
-    WorkflowTaskFailures.replaceTaskOfEarlierVersion(decision);
+    WorkflowTaskFailures.replaceTaskOfEarlierVersion(decision, step.getFailoverVersion());
     PendingActivity salvaged =
         activity.toBuilder()
             .clearStartTransitionId()

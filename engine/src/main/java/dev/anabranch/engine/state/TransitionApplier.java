@@ -164,7 +164,11 @@ public final class TransitionApplier {
   }
 
   private void applyReceipts(TransitionRecord record) {
-    if (record.getStep().getSalvaged() || record.getFailedStep().getSalvaged()) {
+    if (record.getStep().getSalvaged()
+        || record.getFailedStep().getSalvaged()
+        || (record.getInput().hasOriginId()
+            && !record.hasUndeliveredEvent()
+            && Runs.isOpen(state.getRunOrBuilder()))) {
       getRunBuilder().setLastSalvageVersion(state.getTipId().getFailoverVersion());
     }
     if (record.getStep().hasInputKey()) {

@@ -25,14 +25,15 @@ public final class WorkflowTaskFailures {
   }
 
   /**
-   * Replaces a task that started under an earlier failover version. Call this only when that
-   * version is known to have lost transitions: after a graceful failover the worker's completion
-   * still arrives and is valid.
+   * Replaces a task that started no later than {@code losingVersion}, which has lost transitions. A
+   * later task can have passed only graceful failovers, after which its completion still arrives.
    */
-  public static void replaceTaskOfEarlierVersion(Decision decision) {
+  public static void replaceTaskOfEarlierVersion(Decision decision, long losingVersion) {
     RunState run = decision.getRun();
     long startVersion = run.getWorkflowTask().getStartTransitionId().getFailoverVersion();
-    if (Runs.hasStartedTask(run) && startVersion < decision.getFailoverVersion()) {
+    if (Runs.hasStartedTask(run)
+        && startVersion <= losingVersion
+        && startVersion < decision.getFailoverVersion()) {
       restartTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
     }
   }

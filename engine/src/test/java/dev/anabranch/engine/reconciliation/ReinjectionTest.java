@@ -2,7 +2,9 @@ package dev.anabranch.engine.reconciliation;
 
 import static dev.anabranch.engine.testing.Commands.completeRun;
 import static dev.anabranch.engine.testing.Commands.continueAsNew;
+import static dev.anabranch.engine.testing.Commands.failRun;
 import static dev.anabranch.engine.testing.Commands.recordMarker;
+import static dev.anabranch.engine.testing.Commands.startTimer;
 import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
 import static dev.anabranch.engine.testing.UpdateMessages.acceptUpdate;
 import static dev.anabranch.engine.testing.UpdateMessages.rejectUpdate;
@@ -19,14 +21,16 @@ import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReinjectionTest {
   private final TestBranch loser = TestBranch.createStarted();
@@ -252,9 +256,6 @@ class ReinjectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A reopened run gets its updates and the signal in one workflow task",
-      withExceptions = AssertionError.class)
   void updateEntersTheHistoryBeforeTheSignalThatReopensItsRun() {
     TestBranch winner = loser.fork();
     loser.admitUpdate("u");
@@ -271,17 +272,34 @@ class ReinjectionTest {
   }
 
   @Test
-  void heldSignalDoesNotPreventTheContinueAsNewThatFollowsItsUpdate() {
+  void onlyAValidCompletionThatLeavesNoOpenRunBuffersTheHeldInputs() {
     TestBranch winner = reinjectUpdate();
-    loser.signal("correct address");
-    winner.startTask();
-    var signal = loser.getInputs().getLast();
+    Command invalidTimer = startTimer("", 1_000);
 
-    assertThat(HeldInputs.outlastsCompletion(winner.getState(), signal, List.of(continueAsNew())))
-        .isTrue();
-    assertThat(
-            HeldInputs.outlastsCompletion(winner.getState(), signal, List.of(completeRun("done"))))
-        .isFalse();
+    assertThat(closesChain(winner, completeRun("done"))).isTrue();
+    assertThat(closesChain(winner, continueAsNew())).isFalse();
+    assertThat(closesChain(winner, invalidTimer, completeRun("done"))).isFalse();
+    assertThat(closesChain(winner)).isFalse();
+  }
+
+  @Test
+  void heldInputsGoToTheRetryOfAFailedRun() {
+    TestBranch winner = new TestBranch("shipment");
+    winner.start(request -> request.getRetryPolicyBuilder().setMaximumAttempts(2));
+
+    assertThat(closesChain(winner, failRun("Declined"))).isFalse();
+  }
+
+  @Test
+  void inputSparesATaskThatStartedAfterItsVersion() {
+    TestBranch winner = loser.fork();
+    loser.signal("stranded");
+    winner.startTask();
+    TestBranch afterFailback = winner.fork();
+
+    afterFailback.reinjectFrom(loser);
+
+    assertThat(afterFailback.getEventTypes(1)).doesNotContain("WorkflowTaskFailed");
   }
 
   @Test
@@ -328,6 +346,21 @@ class ReinjectionTest {
     loser.completeTask(request -> request.addMessages(acceptUpdate("u")));
     winner.reinjectFrom(loser);
     return winner;
+  }
+
+  private static boolean closesChain(TestBranch branch, Command... commands) {
+    if (!Runs.hasStartedTask(branch.getRun())) {
+      branch.startTask();
+    }
+    TaskToken token = branch.getTaskToken();
+    var request =
+        RespondWorkflowTaskCompletedRequest.newBuilder().addAllCommands(List.of(commands)).build();
+    return branch.decide(
+        decision -> {
+          boolean closesChain = HeldInputs.closesChain(decision, token, request);
+          assertThat(decision.hasRecords()).isFalse();
+          return closesChain;
+        });
   }
 
   private static InputDisposition getLastUpdateDisposition(TestBranch branch) {

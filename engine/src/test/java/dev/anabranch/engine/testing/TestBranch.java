@@ -290,6 +290,8 @@ public final class TestBranch {
     List<InputDisposition> dispositions = new ArrayList<>();
     for (WorkflowInput input : loser.getInputs()) {
       if (!getInputIds().contains(input.getReceipt().getInputId())) {
+        execute(
+            decision -> ReinjectionHandler.reopenForEarlierUpdates(decision, input, getHistory()));
         if (HeldInputs.awaitsUpdates(state, input)) {
           break;
         }

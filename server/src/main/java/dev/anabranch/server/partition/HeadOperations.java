@@ -113,11 +113,33 @@ public final class HeadOperations {
 
   public void clearDirtyFlag(WorkflowEntry entry) {
     session.delete(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build());
-    editHead(entry).setReconciling(false).clearPendingInputIds().setListsPendingInputs(true);
+    editHead(entry)
+        .setReconciling(false)
+        .clearPendingInputIds()
+        .setListsPendingInputs(true)
+        .clearMinPendingOriginId();
+  }
+
+  /** Records that no pending input has an origin below {@code originId}. */
+  public void setMinPendingOriginId(WorkflowEntry entry, TransitionId originId) {
+    if (!originId.equals(entry.getHead().getMinPendingOriginId())) {
+      editHead(entry).setMinPendingOriginId(originId);
+    }
+  }
+
+  /** Records that no input is pending. */
+  public void clearMinPendingOriginId(WorkflowEntry entry) {
+    if (entry.getHead().hasMinPendingOriginId()) {
+      editHead(entry).clearMinPendingOriginId();
+    }
   }
 
   void addPendingInput(WorkflowEntry entry, PendingInputId id) {
     WorkflowHeadOrBuilder head = entry.getHead();
+    if (!head.hasMinPendingOriginId()
+        || TransitionIds.isAfter(head.getMinPendingOriginId(), id.getOriginId())) {
+      setMinPendingOriginId(entry, id.getOriginId());
+    }
     if (!head.getListsPendingInputs() || head.getPendingInputIdsList().contains(id)) {
       return;
     }

@@ -1,16 +1,12 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 
-/** Re-injects pending inputs for a request that must not overtake them. */
+/** Re-injects the pending inputs of a workflow whose started task would close its chain. */
 public interface PendingInputDrainer {
   /**
-   * Re-injects the first page of the workflow's pending inputs without pacing, up to the first that
-   * satisfies {@code staysPending}. {@code snapshot} has committed.
+   * Re-injects without pacing, until a page has delivered an input or none is left. {@code
+   * snapshot} has committed.
    */
-  CompletableFuture<Void> drainFirstPage(
-      WorkflowSnapshot snapshot, BiPredicate<WorkflowState, WorkflowInput> staysPending);
+  CompletableFuture<Void> drainBeforeClose(WorkflowSnapshot snapshot);
 }

@@ -41,7 +41,7 @@ public final class WorkflowStore implements Partition {
   private final ReadLimiter switchLimiter;
   private final ReadLimiter rebuildLimiter;
   private final RunDeletions deletions = new RunDeletions(this);
-  private PendingInputDrainer pendingInputDrainer = (_, _) -> CompletableFuture.allOf();
+  private PendingInputDrainer pendingInputDrainer = _ -> CompletableFuture.allOf();
 
   public WorkflowStore(
       LeaderSession session,

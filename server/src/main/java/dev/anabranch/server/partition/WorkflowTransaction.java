@@ -72,16 +72,26 @@ public final class WorkflowTransaction {
   }
 
   /**
-   * Completes each pending activity whose result a losing branch holds. The partition does this
-   * before and after the handler. A handler that both schedules and starts activities must call it
-   * in between.
+   * Completes each pending activity whose result a losing branch holds, unless it can wait for a
+   * pending input that preceded that result. The partition does this before and after the handler.
+   * A handler that both schedules and starts activities must call it in between.
    */
   public void salvageSteps() {
     if (entry.hasSalvageableSteps()) {
-      SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey());
+      SalvageHandler.salvageSteps(
+          decision,
+          entry.getSalvageableStepsByKey(),
+          entry.getHead().hasMinPendingOriginId() ? entry.getHead().getMinPendingOriginId() : null);
     }
     if (SalvageHandler.canPostponeSteps(decision) && hasPartialTail()) {
       SalvageHandler.postponeSteps(decision);
+    }
+  }
+
+  /** Salvages also the results that wait for an input. For a handler that can end activities. */
+  public void salvageWaitingSteps() {
+    if (entry.hasSalvageableSteps()) {
+      SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey());
     }
   }
 

@@ -66,8 +66,7 @@ final class Reconciler {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
     store.addStateListener((change, _) -> resumeAfterUpdates(change));
     store.setPendingInputDrainer(
-        (snapshot, staysPending) ->
-            Reinjection.drainFirstPage(store, pendingInputs, snapshot, staysPending));
+        snapshot -> Reinjection.drainBeforeClose(store, pendingInputs, snapshot));
     store.getWriteGate().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
     dirtyWorkflows.scanDirtyFlags();
   }
@@ -244,6 +243,9 @@ final class Reconciler {
     CompletableFuture<Void> salvage = completedFuture(null);
     if (entry.isQuarantined()) {
       return salvage;
+    }
+    if (isDrained && !dirtyWorkflows.isDirtyAgain(entry.getKey())) {
+      store.getHeads().clearMinPendingOriginId(entry);
     }
     if (entry.hasSalvageableActivity()) {
       if (!store.getWriteGate().isWritable(entry.getKey().namespaceId())) {

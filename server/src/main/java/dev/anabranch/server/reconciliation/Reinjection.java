@@ -52,7 +52,8 @@ final class Reinjection {
   private final EndAction endAction;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private BiPredicate<WorkflowState, WorkflowInput> staysPending = HeldInputs::awaitsUpdates;
-  private boolean endsAfterFirstPage;
+  private boolean precedesClose;
+  private boolean hasDeliveredInput;
   private boolean hasFoundTermination;
   private @Nullable RunHistory history;
   private @Nullable WorkflowInput cursor;
@@ -93,11 +94,8 @@ final class Reinjection {
   }
 
   /** See {@link PendingInputDrainer}. The dirty flag stays, and another pass can run meanwhile. */
-  static CompletableFuture<Void> drainFirstPage(
-      WorkflowStore store,
-      PendingInputs pendingInputs,
-      WorkflowSnapshot snapshot,
-      BiPredicate<WorkflowState, WorkflowInput> staysPending) {
+  static CompletableFuture<Void> drainBeforeClose(
+      WorkflowStore store, PendingInputs pendingInputs, WorkflowSnapshot snapshot) {
     Reinjection reinjection =
         new Reinjection(
             store,
@@ -105,8 +103,8 @@ final class Reinjection {
             snapshot.key(),
             snapshot.state().getTipId(),
             (_, _, _) -> CompletableFuture.allOf());
-    reinjection.staysPending = staysPending;
-    reinjection.endsAfterFirstPage = true;
+    reinjection.staysPending = HeldInputs::followsRefusedClose;
+    reinjection.precedesClose = true;
     reinjection.processNextPage(completedFuture(null));
     return reinjection.result;
   }
@@ -119,7 +117,7 @@ final class Reinjection {
             result.completeExceptionally(failure);
           } else if (continues) {
             processNextPage(
-                endsAfterFirstPage
+                precedesClose
                     ? completedFuture(null)
                     : store.getPacer().acquirePermit(Reconciler.PASS_COST));
           } else {
@@ -188,7 +186,7 @@ final class Reinjection {
       return restartPass(entry);
     }
     List<WorkflowInput> absentInputs = deletePresentRows(entry, lookup, page.inputs());
-    if (!endsAfterFirstPage
+    if (!precedesClose
         && !hasFoundTermination
         && absentInputs.stream()
             .anyMatch(input -> HeldInputs.terminatesRun(entry.getState(), input))) {
@@ -198,6 +196,9 @@ final class Reinjection {
       if (hasRemainingRows) {
         return restartPass(entry);
       }
+    }
+    if (!hasRemainingRows) {
+      advanceMinPendingOrigin(entry, page, absentInputs);
     }
     // After one row is skipped, re-injecting a later one would change the order.
     hasRemainingRows |=
@@ -211,16 +212,30 @@ final class Reinjection {
           store.getPipeline().decide(entry, lookup, update -> reinjectInputs(update, absentInputs));
       // A switch that loses only these copies also writes their rows again.
       knownTipId = entry.getTree().getWinningTipId();
-      if (!deletePresentRows(entry, lookup, absentInputs).isEmpty()) {
+      List<WorkflowInput> remainingInputs = deletePresentRows(entry, lookup, absentInputs);
+      advanceMinPendingOrigin(entry, page, remainingInputs);
+      if (!remainingInputs.isEmpty()) {
         return decision.thenApply(this::prepareRepetition);
       }
     }
-    if (page.isLast() || endsAfterFirstPage) {
+    if (page.isLast() || (precedesClose && (hasDeliveredInput || hasRemainingRows))) {
       return decision.thenCombine(
           endAction.finishPass(entry, lookup, !hasRemainingRows), (_, _) -> false);
     }
     cursor = page.inputs().getLast();
     return decision.thenApply(_ -> true);
+  }
+
+  /**
+   * A later row can have been written since {@code page} was read, so the bound stays within it.
+   */
+  private void advanceMinPendingOrigin(
+      WorkflowEntry entry, PendingInputs.Page page, List<WorkflowInput> remainingInputs) {
+    if (!page.inputs().isEmpty() && entry.getHead().hasMinPendingOriginId()) {
+      WorkflowInput bound =
+          remainingInputs.isEmpty() ? page.inputs().getLast() : remainingInputs.getFirst();
+      store.getHeads().setMinPendingOriginId(entry, bound.getReceipt().getOriginId());
+    }
   }
 
   private CompletableFuture<Boolean> restartPass(WorkflowEntry entry) {
@@ -261,20 +276,22 @@ final class Reinjection {
           || ReinjectionHandler.tryRecordAsAccepted(decision, input, update::findInput)) {
         continue;
       }
-      if (staysPending.test(decision.getState(), input)) {
-        return false;
-      }
       List<HistoryEvent> events = List.of();
       if (ReinjectionHandler.requiresHistory(decision.getState(), input)) {
         if (history == null || !history.isCurrent(update)) {
           return true;
         }
         events = history.events();
+        ReinjectionHandler.reopenForEarlierUpdates(decision, input, events);
+      }
+      if (staysPending.test(decision.getState(), input)) {
+        return false;
       }
       InputDisposition disposition =
           InputIds.isScheduleEdit(getInputId(input)) || InputIds.isBatchStop(getInputId(input))
               ? store.getContext().getJobInputReinjector().reinjectInput(decision, input)
               : ReinjectionHandler.reinjectInput(decision, input, events);
+      hasDeliveredInput |= disposition == INPUT_DISPOSITION_DELIVERED;
       Futures.runOnSuccess(update.getCommit(), () -> countDisposition(disposition));
     }
     return false;

@@ -90,11 +90,13 @@ final class StepRetries {
       CompletableFuture<Integer> retried =
           store.updateWorkflow(
               key,
-              update ->
-                  update.getDecision().hasOpenRun()
-                      ? ActivityTimeouts.retryAttemptsOfEarlierVersions(
-                          update.getDecision(), this::isSelected)
-                      : 0);
+              update -> {
+                update.salvageWaitingSteps();
+                return update.getDecision().hasOpenRun()
+                    ? ActivityTimeouts.retryAttemptsOfEarlierVersions(
+                        update.getDecision(), this::isSelected)
+                    : 0;
+              });
       total = total.thenCombine(retried, (sum, count) -> sum + count);
     }
     return total;

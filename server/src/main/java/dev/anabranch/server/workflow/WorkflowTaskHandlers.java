@@ -19,7 +19,9 @@ import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.partition.PendingInputDrainer;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
@@ -54,47 +56,27 @@ final class WorkflowTaskHandlers {
                 : completeAfterHeldInputs(call, update, token, request));
   }
 
-  /** A failure to buffer the held inputs leaves them pending, and must not block the run. */
+  /**
+   * A chain does not close while inputs are pending: they are buffered first, which refuses the
+   * close. A failure to buffer them leaves them pending, and must not block the run.
+   */
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> completeAfterHeldInputs(
       LeaderCall call,
       WorkflowTransaction update,
       TaskToken token,
       RespondWorkflowTaskCompletedRequest request) {
-    Decision decision = update.getDecision();
     if (!update.mayHavePendingInputs()
-        || !HeldInputs.hasUndecidedUpdate(decision.getState())
-        || !token
-            .getStartTransitionId()
-            .equals(decision.getRun().getWorkflowTask().getStartTransitionId())) {
+        || !HeldInputs.closesChain(update.getDecision(), token, request)) {
       return decideCompletion(call, update, token, request);
     }
     // Each of the two decisions could otherwise start a task for the same poll.
     call.ignorePollers();
+    PendingInputDrainer drainer = call.getPartition().getPendingInputDrainer();
     return update
         .getCommit()
+        .thenCompose(snapshot -> drainer.drainBeforeClose(snapshot).exceptionally(_ -> null))
         .thenCompose(
-            snapshot ->
-                call.getPartition()
-                    .getPendingInputDrainer()
-                    .drainFirstPage(
-                        snapshot,
-                        (state, input) ->
-                            HeldInputs.outlastsCompletion(state, input, request.getCommandsList()))
-                    .exceptionally(_ -> null))
-        .thenCompose(
-            _ -> call.updateWorkflowAndAwait(next -> decideCompletion(call, next, token, request)))
-        .thenCompose(response -> drainReleasedInputs(call).handle((_, _) -> response));
-  }
-
-  /** After a continue-as-new, the paced pass could lose the race against the new run's tasks. */
-  private static CompletableFuture<Void> drainReleasedInputs(LeaderCall call) {
-    return call.getPartition()
-        .readWorkflow(call.getKey())
-        .thenCompose(
-            snapshot ->
-                call.getPartition()
-                    .getPendingInputDrainer()
-                    .drainFirstPage(snapshot, HeldInputs::awaitsUpdates));
+            _ -> call.updateWorkflowAndAwait(next -> decideCompletion(call, next, token, request)));
   }
 
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> decideCompletion(
@@ -108,6 +90,10 @@ final class WorkflowTaskHandlers {
       return repeatTask(call, update, token);
     }
     call.getTaskStarter().getMissPredictor().recordTaskCompletion(call.getKey());
+    if (request.getCommandsList().stream()
+        .anyMatch(Command::hasRequestCancelActivityTaskCommandAttributes)) {
+      update.salvageWaitingSteps();
+    }
     // A worker at another site keeps the run only to finish a local activity.
     boolean keepsRun = !call.isRelayed() || request.getForceCreateNewWorkflowTask();
     WorkflowTaskCompletion completion =

@@ -2,23 +2,48 @@ package dev.anabranch.tools.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * A run gets a re-injected signal only after it has accepted or rejected the updates that were
- * re-injected before it. The signal that reopens a run arrives together with them, and so does one
- * that is buffered behind a workflow task that fails.
+ * re-injected before it, unless a worker has tried to close the run without that signal.
  */
 final class UpdateOrderInvariant implements Invariant {
+  private final Set<TaskId> closingTaskIds = new HashSet<>();
+
+  private record TaskId(String workflowId, TransitionId startId) {}
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.request() instanceof RespondWorkflowTaskCompletedRequest request
+        && request.getCommandsList().stream().anyMatch(UpdateOrderInvariant::closesRun)) {
+      TaskToken token = TaskTokens.parseToken(request.getTaskToken());
+      closingTaskIds.add(new TaskId(token.getWorkflowId(), token.getStartTransitionId()));
+    }
+  }
+
   @Override
   public void checkFinalState(FinalState state) {
-    state.trees().forEach(UpdateOrderInvariant::checkTree);
+    state.trees().forEach(this::checkTree);
+  }
+
+  private static boolean closesRun(Command command) {
+    return command.hasCompleteWorkflowExecutionCommandAttributes()
+        || command.hasFailWorkflowExecutionCommandAttributes()
+        || command.hasCancelWorkflowExecutionCommandAttributes();
   }
 
   /** The signals before a pending termination of the chain do not wait. */
@@ -37,9 +62,9 @@ final class UpdateOrderInvariant implements Invariant {
                         && record.getInput().hasOriginId());
   }
 
-  private static void checkTree(WorkflowTree tree) {
+  private void checkTree(WorkflowTree tree) {
     Set<String> undecidedIds = new TreeSet<>();
-    Set<String> idsBeforeBufferedSignal = new TreeSet<>();
+    boolean isTaskClosing = false;
     for (StoredTransition transition : tree.getWinningTip().getBranch()) {
       for (TransitionRecord record : transition.getRecords()) {
         HistoryEvent event = StoredTransition.getRecordedEvent(record);
@@ -51,23 +76,14 @@ final class UpdateOrderInvariant implements Invariant {
         undecidedIds.remove(record.getUpdateRejected().getUpdateId());
         undecidedIds.remove(
             event.getWorkflowExecutionUpdateAcceptedEventAttributes().getProtocolInstanceId());
-        if (record.hasBufferedEvent() && isReinjectedSignal(tree, record)) {
-          idsBeforeBufferedSignal.addAll(undecidedIds);
-        } else if (event.hasWorkflowTaskFailedEventAttributes()
-            || event.hasWorkflowTaskTimedOutEventAttributes()
-            || record.getTransientTaskDiscarded().getFailed()) {
-          idsBeforeBufferedSignal.clear();
+        if (event.hasWorkflowTaskStartedEventAttributes()
+            || record.getTransientEvent().hasWorkflowTaskStartedEventAttributes()) {
+          isTaskClosing =
+              closingTaskIds.contains(new TaskId(tree.getWorkflowId(), transition.getId()));
         }
-        idsBeforeBufferedSignal.retainAll(undecidedIds);
-        verify(
-            !record.hasBufferFlushed() || idsBeforeBufferedSignal.isEmpty(),
-            "%s flushes a re-injected signal before the workflow has got the updates %s",
-            transition,
-            idsBeforeBufferedSignal);
         verify(
             undecidedIds.isEmpty()
-                || transition.isReset()
-                || record.hasBufferedEvent()
+                || (record.hasBufferedEvent() && isTaskClosing)
                 || !isReinjectedSignal(tree, record)
                 || precedesTermination(tree, transition),
             "%s re-injects %s before the workflow has got the updates %s",

@@ -142,7 +142,8 @@ public final class Commands {
   }
 
   /** Rejects the update in {@code message}, or accepts and completes it. */
-  static void addUpdateReply(Message message, RespondWorkflowTaskCompletedRequest.Builder reply) {
+  public static void addUpdateReply(
+      Message message, RespondWorkflowTaskCompletedRequest.Builder reply) {
     Request request = unpackRequest(message);
     if (request.getInput().getName().equals(REJECTED_UPDATE_NAME)) {
       Rejection rejection =

@@ -1,0 +1,272 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Commands;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the winner does while inputs of a losing branch wait for an update, or for their tail. */
+class HeldInputScenarioTest extends PaymentFixture {
+  private static final EventType UPDATE = EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
+  private static final EventType SIGNAL = EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
+  private static final EventType RESULT = EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+  private static final Command CHARGE = createCharge(1, TextPayloads.encodeText("x"));
+
+  @BeforeEach
+  void startWorkflow() {
+    startReplicated(AWAIT_RELEASE);
+    completeTask(east, pollWorkflowTask(east));
+    scenario.awaitReplication();
+    east.holdReplication();
+  }
+
+  @Test
+  void stepOfAnUpdateWaitsForTheRestOfTheTail() {
+    runUpdate(CHARGE);
+    var charge = startCharge(east);
+    for (int index = 0; index < 10; index++) {
+      var signal = scenario.getRequests().createSignal(WORKFLOW_ID, "large").toBuilder();
+      signal.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(new byte[200_000]));
+      east.getClient().sendSignal(signal.build());
+    }
+    completeCharge(east, charge);
+    east.killNodes();
+    forkAtCentral();
+    scenario.runAfterNextCommit(east::killNodes);
+    scenario.healFaults();
+
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+
+    assertThat(startCharge(central).getTaskToken()).isEmpty();
+    finishScenario();
+    assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @Test
+  void resultFollowsTheInputsThatPrecededIt() {
+    runUpdate(CHARGE);
+    var charge = startCharge(east);
+    for (int index = 0; index < 10; index++) {
+      sendSignal(east, "note");
+      runUpdate();
+    }
+    completeCharge(east, charge);
+    forkAndHeal();
+
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+    for (int index = 0; index < 9; index++) {
+      assertThat(getStepResults(central)).isEmpty();
+      completeTask(central, pollWorkflowTask(central));
+    }
+
+    finishScenario();
+    assertThat(getStepResults(central)).containsExactly("x@east");
+    assertThat(listInputsAndResults(central)).endsWith(UPDATE, SIGNAL, RESULT);
+  }
+
+  @Test
+  void resultDoesNotWaitForTheInputsThatFollowedIt() {
+    runUpdate(CHARGE);
+    completeCharge(east, startCharge(east));
+    for (int index = 0; index < 10; index++) {
+      sendSignal(east, "note");
+      runUpdate();
+    }
+    forkAndHeal();
+
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+
+    assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @Test
+  void waitingResultIsSalvagedBeforeItsAttemptTimesOut() {
+    scenario.healFaults();
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    scenario.awaitReplication();
+    east.holdReplication();
+    runUpdate();
+    sendSignal(east, "note");
+    completeCharge(east, charge);
+    forkAndHeal();
+    assertThat(getStepResults(central)).isEmpty();
+
+    scenario.runFor(ATTEMPT_TIMEOUT);
+
+    assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @Test
+  void waitingResultIsSalvagedBeforeItsActivityIsCanceled() {
+    runUpdate(CHARGE);
+    var charge = startCharge(east);
+    for (int index = 0; index < 2; index++) {
+      sendSignal(east, "note");
+      runUpdate();
+    }
+    completeCharge(east, charge);
+    forkAndHeal();
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+    Command.Builder cancel =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_REQUEST_CANCEL_ACTIVITY_TASK);
+    cancel
+        .getRequestCancelActivityTaskCommandAttributesBuilder()
+        .setScheduledEventId(
+            getEvents(central, EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
+                .getFirst()
+                .getEventId());
+
+    completeTask(central, pollWorkflowTask(central), cancel.build());
+
+    assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @Test
+  void runDoesNotCloseBeforeItHasMoreThanABufferOfHeldSignals() {
+    runUpdate();
+    for (int index = 0; index < 300; index++) {
+      sendSignal(east, "note");
+    }
+    forkAndHeal();
+
+    while (!describeRun(central, "").hasCloseTime()) {
+      var completion =
+          central
+              .getClient()
+              .getChannel()
+              .call(
+                  WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+                  createTaskCompletion(pollWorkflowTask(central), createCompletion()),
+                  Duration.ofSeconds(10));
+      scenario.waitUntil("the reply to the completion", completion::isDone);
+    }
+
+    assertThat(getSignals(central)).hasSize(301);
+    finishScenario();
+  }
+
+  @Test
+  void gracefulFailbackSparesTheTaskOfAnUpdate() {
+    runUpdate();
+    sendSignal(east, "note");
+    forkAndHeal();
+    PollWorkflowTaskQueueResponse task = pollWorkflowTask(central);
+
+    east.getClient().failOverGracefully();
+    completeTask(east, task);
+
+    finishScenario();
+    assertThat(listInputsAndResults(east)).containsExactly(SIGNAL, UPDATE, SIGNAL);
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_TASK_FAILED)).isEmpty();
+  }
+
+  @Test
+  void invalidCompletionKeepsTheSignalBehindItsUpdate() {
+    runUpdate();
+    sendSignal(east, "note");
+    forkAndHeal();
+    Command invalidTimer =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER).build();
+    PollWorkflowTaskQueueResponse task = pollWorkflowTask(central);
+
+    catchApiException(() -> completeTask(central, task, invalidTimer));
+    completeTask(central, pollWorkflowTask(central));
+
+    finishScenario();
+    assertThat(listInputsAndResults(central)).containsExactly(SIGNAL, UPDATE, SIGNAL);
+  }
+
+  @Test
+  void reopenedRunGetsTheUpdateBeforeTheSignal() {
+    runUpdate();
+    sendSignal(east, "note");
+    forkAtCentral();
+    completeWorkflow(central, WORKFLOW_ID);
+    scenario.healFaults();
+
+    completeTask(central, pollWorkflowTask(central));
+
+    finishScenario();
+    assertThat(listInputsAndResults(central)).endsWith(UPDATE, SIGNAL);
+  }
+
+  /** Sends an update to east, and accepts it in a task with {@code commands}. */
+  private void runUpdate(Command... commands) {
+    var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "ship").toBuilder();
+    request
+        .getWaitPolicyBuilder()
+        .setLifecycleStage(
+            UpdateWorkflowExecutionLifecycleStage
+                .UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED);
+    var update =
+        east.getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+                request.build(),
+                Duration.ofSeconds(10));
+    scenario.runFor(Duration.ofMillis(100));
+    completeTask(east, pollWorkflowTask(east), commands);
+    scenario.waitUntil("the acceptance", update::isDone);
+    update.join();
+  }
+
+  private void forkAtCentral() {
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    completeTask(central, pollWorkflowTask(central));
+  }
+
+  private void forkAndHeal() {
+    forkAtCentral();
+    scenario.healFaults();
+    scenario.awaitReplication();
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private static void completeTask(
+      SimulatedSite site, PollWorkflowTaskQueueResponse task, Command... commands) {
+    site.getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+            createTaskCompletion(task, commands));
+  }
+
+  /** Accepts and completes each update of {@code task}. */
+  private static RespondWorkflowTaskCompletedRequest createTaskCompletion(
+      PollWorkflowTaskQueueResponse task, Command... commands) {
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken());
+    task.getMessagesList().forEach(message -> Commands.addUpdateReply(message, completion));
+    return completion.addAllCommands(List.of(commands)).build();
+  }
+
+  private static List<EventType> listInputsAndResults(SimulatedSite site) {
+    return site.getClient().getHistory(WORKFLOW_ID, "").stream()
+        .map(HistoryEvent::getEventType)
+        .filter(List.of(UPDATE, SIGNAL, RESULT)::contains)
+        .toList();
+  }
+}
