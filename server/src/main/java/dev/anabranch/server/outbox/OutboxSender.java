@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -237,9 +238,10 @@ final class OutboxSender {
   }
 
   /**
-   * A message whose effect rolls back is delivered again. A cancellation without a run ID can then
-   * reach a later chain, so its sender must not have been told that it is done. That of a child
-   * reaches no other chain, and the Go SDK needs its reply before the child's result.
+   * A message whose effect rolls back is delivered again. A cancellation without a run ID, or a
+   * child start that terminates the open run, can then end a later chain, so its sender must not
+   * have been told that it is done. The cancellation of a child reaches no other chain, and the Go
+   * SDK needs its reply before the child's result.
    */
   private CompletableFuture<Void> recordUnconfirmedReply(
       WorkflowMessage message, MessageReply reply) {
@@ -247,7 +249,9 @@ final class OutboxSender {
         message.getRequestEvent().hasWorkflowExecutionCancelRequestedEventAttributes()
             && message.getTarget().getRunId().isEmpty()
             && !message.getChildOnly();
-    return message.getInitiatedEventId() == 0 || (cancelsAnyChain && requiresConfirmation(message))
+    boolean endsAnyChain =
+        cancelsAnyChain || StartHandler.terminatesOpenRun(message.getChildStart().getRequest());
+    return message.getInitiatedEventId() == 0 || (endsAnyChain && requiresConfirmation(message))
         ? completedFuture(null)
         : updateSender(decision -> Outbox.recordReply(decision, message, reply));
   }

@@ -14,7 +14,9 @@ import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payload;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.WorkflowIdReusePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
 import java.util.List;
@@ -83,6 +85,32 @@ final class UnconfirmedMessageScenarioTest {
   }
 
   @Test
+  void signalOfTheWinnerIsNotTakenForALostOneWithAnotherHeader() {
+    ManualTasks.startWorkflow(scenario, targetId, "target");
+    NetworkFault hold = leaders.holdReplicationOf(senderId);
+    completeTask(east, "sender", List.of(createSignal(targetId, "credit")));
+    failOver();
+    west.signalWorkflow(senderId, "fork");
+    hold.heal();
+    Command.Builder signal = createSignal(targetId, "credit").toBuilder();
+    signal
+        .getSignalExternalWorkflowExecutionCommandAttributesBuilder()
+        .getHeaderBuilder()
+        .putFields("tenant", Payload.getDefaultInstance());
+
+    completeTask(west, "sender", List.of(signal.build()));
+
+    assertSingleSignal(senderId, targetId);
+    assertThat(west.getHistory(targetId, ""))
+        .anyMatch(
+            event ->
+                event
+                    .getWorkflowExecutionSignaledEventAttributes()
+                    .getHeader()
+                    .containsFields("tenant"));
+  }
+
+  @Test
   void strandedCancellationSparesALaterChain() {
     ManualTasks.startWorkflow(scenario, targetId, "target");
     NetworkFault hold = leaders.holdReplicationOf(senderId);
@@ -113,6 +141,25 @@ final class UnconfirmedMessageScenarioTest {
     hold.heal();
     east.awaitEvents(
         senderId, EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED, 1);
+  }
+
+  @Test
+  void parentLearnsOfATerminatingChildStartOnlyOnceThatCannotRollBack() {
+    NetworkFault hold = leaders.holdReplicationOf(targetId);
+    Command.Builder start = createChildStart(targetId, "child").toBuilder();
+    start
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowIdReusePolicy(
+            WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_TERMINATE_IF_RUNNING);
+    completeTask(east, "sender", List.of(start.build()));
+    scenario.runFor(DELIVERY_DELAY);
+
+    assertThat(east.getHistory(targetId, "")).isNotEmpty();
+    assertThat(east.getHistory(senderId, ""))
+        .noneMatch(HistoryEvent::hasChildWorkflowExecutionStartedEventAttributes);
+
+    hold.heal();
+    east.awaitEvents(senderId, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
   }
 
   @Test
