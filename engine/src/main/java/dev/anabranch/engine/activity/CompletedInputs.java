@@ -38,12 +38,12 @@ public final class CompletedInputs {
   /** Returns false if the branch of {@code state} has certainly not used {@code step}. */
   public static boolean canHaveUsed(WorkflowState state, CompletedStep step) {
     TransitionId originId = getResultOriginId(step);
-    // An earlier release evicted entries without raising the bound.
+    // An earlier release evicts without raising the bound, and adds an entry without an origin.
     boolean hasLegacyEvictions =
         state.getCompletedInputsCount() == MAX_COUNT
-            && !state.getCompletedInputs(0).hasResultOriginId();
+            && !state.getCompletedInputsList().stream().allMatch(CompletedInput::hasResultOriginId);
     return isCovered(originId, state.getEvictedResultBound())
-        || (hasLegacyEvictions && isCovered(originId, getOriginBound(state.getCompletedInputs(0))))
+        || (hasLegacyEvictions && isCovered(originId, getVersionBound(state.getCompletedInputs(0))))
         || state.getCompletedInputsList().stream()
             .anyMatch(input -> input.getInputKey() == step.getReceipt().getInputKey());
   }
@@ -59,10 +59,12 @@ public final class CompletedInputs {
     return !TransitionIds.isNone(bound) && !TransitionIds.isAfter(originId, bound);
   }
 
-  /** A result is salvaged only under a later version than its own. */
   private static TransitionId getOriginBound(CompletedInput input) {
-    return input.hasResultOriginId()
-        ? input.getResultOriginId()
-        : TransitionIds.createId(input.getFailoverVersion(), 0);
+    return input.hasResultOriginId() ? input.getResultOriginId() : getVersionBound(input);
+  }
+
+  /** A result is salvaged only under a later version than its own. */
+  private static TransitionId getVersionBound(CompletedInput input) {
+    return TransitionIds.createId(input.getFailoverVersion(), 0);
   }
 }

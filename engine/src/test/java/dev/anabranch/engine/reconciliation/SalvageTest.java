@@ -12,6 +12,7 @@ import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.ActivityType;
@@ -221,6 +222,26 @@ class SalvageTest {
     scheduleCharge(winner, "x");
 
     assertThat(winner.salvageFrom(loser)).isOne();
+  }
+
+  @Test
+  void resultIsNotUsedAgainAfterAnEarlierReleaseHasEvictedItsEntry() {
+    loser.setSettings(
+        NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());
+    TestBranch winner = loser.fork();
+    runCharge(loser, "x");
+    scheduleCharge(winner, "x");
+    salvageSteps(winner);
+    IntStream.range(1, CompletedInputs.MAX_COUNT)
+        .forEach(index -> runCharge(winner, "own " + index));
+    CompletedStep usedStep =
+        Transitions.getCompletedSteps(loser.getTransitions().getLast()).getFirst();
+    WorkflowState.Builder state = winner.getState().toBuilder();
+
+    state.removeCompletedInputs(0);
+    state.addCompletedInputs(state.getCompletedInputs(0).toBuilder().clearResultOriginId());
+
+    assertThat(CompletedInputs.canHaveUsed(state.build(), usedStep)).isTrue();
   }
 
   @Test
