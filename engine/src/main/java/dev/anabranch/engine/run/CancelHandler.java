@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_C
 
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
@@ -41,6 +42,13 @@ public final class CancelHandler {
       deliverCancel(
           decision, createEvent(decision, request), createReceipt(decision, request, run));
     }
+  }
+
+  /** Returns whether the start of {@code run} rolled back, and the current run has its chain. */
+  public static boolean isLostRunOfCurrentChain(Decision decision, RunState run) {
+    return RollbackTermination.LOST_START.matchesEvent(run.getCloseEvent())
+        && decision.hasRun()
+        && InputIds.isForRun(InputIds.createChainReceipt("", run), decision.getRun());
   }
 
   /** The request takes effect if the close of {@code run} rolls back, or if a signal reopens it. */

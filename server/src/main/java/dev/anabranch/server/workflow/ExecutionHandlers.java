@@ -198,7 +198,17 @@ final class ExecutionHandlers {
         .thenApply(_ -> RequestCancelWorkflowExecutionResponse.getDefaultInstance());
   }
 
-  /** The engine knows only the current run, and cancelling any closed run succeeds. */
+  private static RequestCancelWorkflowExecutionRequest omitRunId(
+      RequestCancelWorkflowExecutionRequest request) {
+    return request.toBuilder()
+        .setWorkflowExecution(request.getWorkflowExecution().toBuilder().clearRunId())
+        .build();
+  }
+
+  /**
+   * The engine knows only the current run, and cancelling any closed run succeeds. A run whose
+   * start rolled back stands for its chain, as it does for a cancellation that rolled back with it.
+   */
   private static CompletableFuture<Boolean> cancelEarlierRun(
       LeaderCall call, RequestCancelWorkflowExecutionRequest request) {
     String inputId = InputIds.forCancel(request.getRequestId());
@@ -209,7 +219,10 @@ final class ExecutionHandlers {
                 call.updateWorkflow(
                     List.of(inputId),
                     update -> {
-                      if (Runs.isOpen(run) || update.hasInput(inputId)) {
+                      if (CancelHandler.isLostRunOfCurrentChain(update.getDecision(), run)) {
+                        CancelHandler.requestCancel(
+                            update.getDecision(), omitRunId(request), update.hasInput(inputId));
+                      } else if (Runs.isOpen(run) || update.hasInput(inputId)) {
                         CancelHandler.requestCancel(
                             update.getDecision(), request, update.hasInput(inputId));
                       } else {

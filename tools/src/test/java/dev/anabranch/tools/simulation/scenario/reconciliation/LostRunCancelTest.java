@@ -1,0 +1,72 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import org.junit.jupiter.api.Test;
+
+/** A client cancels by the ID of a run whose start has rolled back. */
+class LostRunCancelTest extends PaymentFixture {
+  @Test
+  void cancelOfALostResetReachesTheBaseRun() {
+    String baseRunId = startReplicated(AWAIT_RELEASE);
+    issueCommand(east, WORKFLOW_ID);
+    east.holdReplication();
+    var reset =
+        scenario.getRequests().createReset(RequestFactory.createExecution(WORKFLOW_ID, ""), 5);
+    String lostRunId =
+        east.getClient()
+            .call(WorkflowServiceGrpc.getResetWorkflowExecutionMethod(), reset)
+            .getRunId();
+    rollBackParent(central);
+
+    cancelRun(lostRunId);
+
+    assertThat(getCurrentRunId(central)).isEqualTo(baseRunId);
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  @Test
+  void cancelOfALostStartReachesItsRetry() {
+    var start = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    east.holdReplication();
+    String lostRunId =
+        east.getClient()
+            .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start)
+            .getRunId();
+    central.getClient().failOverByForce();
+    central.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    finishScenario();
+
+    cancelRun(lostRunId);
+
+    assertThat(getCurrentRunId(central)).isNotEqualTo(lostRunId);
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  @Test
+  void cancelOfALostStartSparesAnotherChain() {
+    east.holdReplication();
+    String lostRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    central.getClient().failOverByForce();
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+
+    cancelRun(lostRunId);
+
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).isEmpty();
+  }
+
+  private void cancelRun(String runId) {
+    central
+        .getClient()
+        .call(
+            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+            scenario.getRequests().createCancel(WORKFLOW_ID).toBuilder()
+                .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId))
+                .build());
+  }
+}
