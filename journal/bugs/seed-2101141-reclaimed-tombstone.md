@@ -8,3 +8,6 @@
   The final check that no site serves such a run remains.
 - **Test:** the seed, and `TombstoneCasesTest.replacedSiteContinuesAnIdThatWasReclaimedWhileItWasRetired`, which passes on the unchanged server.
 - **Cost:** none.
+
+Seed 3000674 had the same message and another cause, also in the simulator: the wiped site's configuration listed a node that an earlier fault had removed,
+so the site waited for it, as documented. The fault now starts every configured node.

@@ -63,6 +63,8 @@ record SnapshotSourceLoss(Scenario scenario, List<SimulatedSite> survivors, Cove
       scenario.runFor(LEASE_EXPIRY);
       source.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
       source.expectSecondFounding();
+      // An empty site waits for every node of its configuration, also for one that was removed.
+      source.getNodes().forEach(SimulatedNode::recommission);
       scenario.healFaults();
       scenario.runFor(TIMEOUT);
       recordReclaimedTrees(source);
