@@ -4,6 +4,8 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECU
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -86,6 +88,44 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     runChildrenWhileAPartitionLags(/* losesResults= */ false);
 
     assertParentsFinish(wipeOtherSites());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void parentClosePolicyIsAppliedAgain(boolean isRestored, @TempDir Path directory)
+      throws IOException {
+    scenario.expectLossOfConfirmedHistory();
+    east.startWorker();
+    PARENT_IDS.forEach(
+        id -> east.getClient().startWorkflow(id, new Step.RunChild(List.of(AWAIT_RELEASE))));
+    awaitParentEvents(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED);
+    scenario.runFor(Duration.ofSeconds(10));
+    cutOffOnePartition();
+    PARENT_IDS.forEach(east.getClient()::terminateWorkflow);
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(listOpenChildrenOfClosedParents(west)).isNotEmpty();
+
+    SimulatedSite site = west;
+    if (isRestored) {
+      site = restoreAllSitesFromWest(directory);
+    } else {
+      declareOtherSitesLost();
+    }
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(listOpenChildrenOfClosedParents(site)).isEmpty();
+  }
+
+  private static List<WorkflowExecutionInfo> listOpenChildrenOfClosedParents(SimulatedSite site) {
+    List<WorkflowExecutionInfo> runs = site.getClient().listRuns();
+    List<WorkflowExecution> closedRuns =
+        runs.stream()
+            .filter(WorkflowExecutionInfo::hasCloseTime)
+            .map(WorkflowExecutionInfo::getExecution)
+            .toList();
+    return runs.stream()
+        .filter(run -> !run.hasCloseTime() && closedRuns.contains(run.getParentExecution()))
+        .toList();
   }
 
   /** Returns the active site. */
