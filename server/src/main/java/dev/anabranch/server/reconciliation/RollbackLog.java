@@ -39,6 +39,8 @@ final class RollbackLog {
   /** An earlier format version reports no staged part, so only the heap's limit justifies one. */
   private static final int MIN_STAGED_PARTS_BEFORE_VERSION_3 = 64;
 
+  private static final long SEQUENCES_PER_MILLI = 1_000;
+
   private final WorkflowStore store;
   private final LeaderSession session;
   private final Map<WorkflowKey, OpenTail> openTails = new LinkedHashMap<>();
@@ -53,7 +55,9 @@ final class RollbackLog {
   RollbackLog(WorkflowStore store, long lastSequence) {
     this.store = store;
     this.session = store.getSession();
-    this.lastSequence = lastSequence;
+    // A client's cursor can name a record that the site has lost with its disks.
+    this.lastSequence =
+        Math.max(lastSequence, store.getContext().getWallClockMillis() * SEQUENCES_PER_MILLI);
   }
 
   static long readLastSequence(KeyValueReader reader) {
