@@ -9,7 +9,9 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.membership.DescribeSiteRequest;
+import dev.anabranch.protocol.membership.SiteStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +73,7 @@ final class GlobalScopeSurvey {
       unjoinedSites.clear();
       pollCount = 0;
     } else if (status.voters().stream().allMatch(voter -> isLocal(voter.site()))) {
-      listAwaitedSites().stream().filter(calledSites::add).forEach(this::pollAddedSite);
+      listAwaitedSites().stream().filter(calledSites::add).forEach(site -> pollAddedSite(site, status.learners()));
       if (++pollCount % POLLS_PER_WARNING == 0 && !listAwaitedSites().isEmpty()) {
         LOG.warn(
             "The global metadata group has restarted, and waits for the sites {} to show that they have not joined it. Start them, or restore the connection",
@@ -81,14 +83,14 @@ final class GlobalScopeSurvey {
       status.voters().stream()
           .map(NodeId::site)
           .filter(site -> !isLocal(site) && calledSites.add(site))
-          .forEach(site -> pollMembers(site, status.voters()));
+          .forEach(site -> pollMembers(site, status));
     }
     publishScope();
     loop.scheduleTick(POLL_INTERVAL, this::pollSites);
   }
 
   /** Only the site's metadata leader knows all its members. */
-  private void pollMembers(String site, List<NodeId> voters) {
+  private void pollMembers(String site, ReplicaStatus replica) {
     Futures.handleOutcome(
         Membership.getSiteStatus(router, site),
         loop,
@@ -96,32 +98,48 @@ final class GlobalScopeSurvey {
           calledSites.remove(site);
           replacedVotersBySite.remove(site);
           if (failure == null) {
-            Set<String> names =
-                status.getNodesList().stream()
-                    .map(node -> node.getMember().getName())
-                    .collect(Collectors.toSet());
-            replacedVotersBySite.put(
-                site,
-                voters.stream()
-                    .filter(voter -> voter.site().equals(site) && !names.contains(voter.name()))
-                    .collect(Collectors.toSet()));
+            replacedVotersBySite.put(site, findReplacedVoters(status, replica));
           }
         });
   }
 
-  private void pollAddedSite(String site) {
+  /**
+   * Returns none if the site has joined the group on nodes that {@code replica} does not list. Its
+   * log is then outdated, and those nodes hold a later one.
+   */
+  private static Set<NodeId> findReplacedVoters(SiteStatus site, ReplicaStatus replica) {
+    Set<NodeId> nodes =
+        site.getNodesList().stream()
+            .map(node -> new NodeId(site.getSite(), node.getMember().getName()))
+            .collect(Collectors.toSet());
+    boolean isLogOutdated =
+        site.getGlobalFounded()
+            && Collections.disjoint(nodes, replica.voters())
+            && Collections.disjoint(nodes, replica.learners());
+    return replica.voters().stream()
+        .filter(voter -> !isLogOutdated && voter.site().equals(site.getSite()))
+        .filter(voter -> !nodes.contains(voter))
+        .collect(Collectors.toSet());
+  }
+
+  /** A learner can have become a voter since a copy of this disk was taken. */
+  private void pollAddedSite(String site, List<NodeId> learners) {
     List<NodeId> nodes = view.getKnownAndConfiguredNodes(site);
+    NodeId node = nodes.get(pollCount % nodes.size());
     DescribeSiteRequest request = DescribeSiteRequest.newBuilder().setIncludeState(true).build();
     Futures.handleOutcome(
         transport.call(
-            nodes.get(pollCount % nodes.size()),
+            node,
             MembershipMethods.DESCRIBE_SITE,
             request,
             CALL_TIMEOUT),
         loop,
         (response, failure) -> {
           calledSites.remove(site);
-          if (failure == null && response.getFormed() && !response.getState().getGlobalFounded()) {
+          if (failure == null
+              && response.getFormed()
+              && (!response.getState().getGlobalFounded()
+                  || (learners.contains(node) && response.getGlobalLearner()))) {
             unjoinedSites.add(site);
           }
         });

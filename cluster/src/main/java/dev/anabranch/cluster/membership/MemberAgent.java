@@ -174,8 +174,10 @@ final class MemberAgent {
 
   private DescribeSiteResponse describeSite(DescribeSiteRequest request) {
     SiteState state = view.getState();
+    ReplicaStatus globalStatus = view.findReplicaStatus(GroupId.GLOBAL_METADATA);
     return DescribeSiteResponse.newBuilder()
         .setFormed(formed)
+        .setGlobalLearner(globalStatus != null && globalStatus.learners().contains(localNode))
         .addAllAbandonedSites(view.listAbandonedSites())
         .setState(
             request.getIncludeState()

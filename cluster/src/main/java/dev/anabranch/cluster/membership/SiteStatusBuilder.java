@@ -51,6 +51,7 @@ final class SiteStatusBuilder {
     long leaderlessCount =
         view.getSiteGroups().stream().filter(group -> tracker.findReport(group) == null).count();
     return status
+        .setGlobalFounded(state.getGlobalFounded())
         .setMovingGroupCount((int) movingCount)
         .setLeaderlessGroupCount((int) leaderlessCount)
         .build();

@@ -104,8 +104,7 @@ final class Ballot {
   boolean isWon() {
     boolean mayHaveGrown =
         knownScope.awaitsOtherSites()
-            && members.getAllMembers().stream()
-                .allMatch(member -> member.site().equals(candidate.site()));
+            && members.voters().stream().allMatch(voter -> voter.site().equals(candidate.site()));
     return (!mayHaveGrown || hasAllCommittedEntries())
         && (isWonAmongAllVoters() || isGrantedByRemainingVoters());
   }

@@ -2,6 +2,8 @@ package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
@@ -15,6 +17,7 @@ import io.temporal.api.workflowservice.v1.ListNamespacesRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,14 +80,7 @@ class GlobalElectionScopeTest {
     List<VirtualDisk.Image> images = east.copyDisks();
     central.killNodes();
     scenario.runFor(Duration.ofSeconds(5));
-    east.getClient()
-        .call(
-            AdminServiceGrpc.getCreateNamespaceMethod(),
-            CreateNamespaceRequest.newBuilder()
-                .setNamespace("billing")
-                .setActiveSite("east")
-                .addSites("east")
-                .build());
+    createNamespace(east, "billing");
 
     west.killNodes();
     east.restoreDisks(images, hasRestoredOption);
@@ -93,18 +89,41 @@ class GlobalElectionScopeTest {
     west.startNodes();
     scenario.runFor(SETTLING_TIME);
 
-    assertThat(
-            east.getClient()
-                .call(
-                    WorkflowServiceGrpc.getListNamespacesMethod(),
-                    ListNamespacesRequest.getDefaultInstance())
-                .getNamespacesList())
-        .extracting(namespace -> namespace.getNamespaceInfo().getName())
-        .contains("billing");
+    assertThat(listNamespaces(east)).contains("billing");
   }
 
   @Test
-  void copyFromBeforeOtherSitesJoinedAcceptsNoWrite() {
+  void copyFromBeforeTheRebuildOfAnotherSiteDoesNotElectItself() {
+    ScenarioOptions options = ScenarioOptions.DEFAULT.withSites(List.of("east", "west"));
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite west = scenario.getSite("west");
+    west.cutPower();
+    east.killNodes();
+    for (SimulatedNode node : east.getNodes()) {
+      node.setConfig(options.createConfig(node.getNodeId(), "west", options.nodesPerSite() + 1));
+    }
+    List<VirtualDisk.Image> images = east.copyDisks();
+    east.startNodes();
+    west.rebuildWithNewNodeNames();
+    scenario.runFor(Duration.ofMinutes(2));
+    createNamespace(east, "billing");
+
+    // Without this voter, west still answers but cannot win an election first.
+    west.getNodes().getLast().getMachine().killProcess();
+    east.restoreDisks(images, /* hasRestoredOption= */ false);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(getGlobalStatus(east.getNodes().getFirst()).leader()).isNull();
+    west.startNodes();
+    scenario.runFor(SETTLING_TIME);
+    createNamespace(east, "shipping");
+    assertThat(listNamespaces(east)).contains("billing", "shipping");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyFromBeforeOtherSitesJoinedAcceptsNoWrite(boolean hasLearner) {
     ScenarioOptions options =
         ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1);
     ScenarioOptions extended = options.withSites(List.of("east", "west"));
@@ -117,6 +136,10 @@ class GlobalElectionScopeTest {
     node.setConfig(extended.createConfig(node.getNodeId()));
     node.start();
     SimulatedSite west = scenario.addSite(extended);
+    if (hasLearner) {
+      waitUntilLearnerJoins(scenario, west);
+      images = east.copyDisks();
+    }
     scenario.runFor(SETTLING_TIME);
     east.getClient()
         .call(
@@ -139,5 +162,65 @@ class GlobalElectionScopeTest {
     for (SimulatedSite site : List.of(east, west)) {
       assertThat(site.getClient().getHistory("shipment", "").toString()).contains(requestId);
     }
+  }
+
+  @Test
+  void onlyVoterResumesAfterARestartWhileAnotherSiteIsALearner() {
+    ScenarioOptions options =
+        ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1);
+    ScenarioOptions extended = options.withSites(List.of("east", "west"));
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedNode node = east.getNodes().getFirst();
+    east.killNodes();
+    node.setConfig(extended.createConfig(node.getNodeId()));
+    node.start();
+    waitUntilLearnerJoins(scenario, scenario.addSite(extended));
+
+    east.killNodes();
+    east.startNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    createNamespace(east, "billing");
+    assertThat(getGlobalStatus(node).voters()).hasSize(2);
+  }
+
+  private static void waitUntilLearnerJoins(Scenario scenario, SimulatedSite site) {
+    SimulatedNode node = site.getNodes().getFirst();
+    BooleanSupplier isLearner =
+        () -> node.isReady() && getGlobalStatus(node).learners().contains(node.getNodeId());
+    scenario.waitUntil("the learner has joined", isLearner);
+    scenario.runFor(Duration.ofSeconds(3));
+    assertThat(isLearner.getAsBoolean()).isTrue();
+  }
+
+  private static ReplicaStatus getGlobalStatus(SimulatedNode node) {
+    return node.findNode().getReplicaHost().getStatuses().stream()
+        .filter(status -> status.group().equals(GroupId.GLOBAL_METADATA))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void createNamespace(SimulatedSite site, String name) {
+    site.getClient()
+        .call(
+            AdminServiceGrpc.getCreateNamespaceMethod(),
+            CreateNamespaceRequest.newBuilder()
+                .setNamespace(name)
+                .setActiveSite(site.getName())
+                .addSites(site.getName())
+                .build());
+  }
+
+  private static List<String> listNamespaces(SimulatedSite site) {
+    return site
+        .getClient()
+        .call(
+            WorkflowServiceGrpc.getListNamespacesMethod(),
+            ListNamespacesRequest.getDefaultInstance())
+        .getNamespacesList()
+        .stream()
+        .map(namespace -> namespace.getNamespaceInfo().getName())
+        .toList();
   }
 }
