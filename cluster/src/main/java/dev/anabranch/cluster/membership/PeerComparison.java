@@ -73,11 +73,11 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   }
 
   /**
-   * Returns whether the processors are free, and every latency is well below the threshold of an
-   * eviction.
+   * Returns whether every latency is well below the threshold of an eviction. Contention counts
+   * only after an eviction for the CPU: an idle node on shared processors always seems to have it.
    */
-  boolean hasRecovered() {
-    return !isContended()
+  boolean hasRecovered(SlowResource evictionCause) {
+    return !(evictionCause == SlowResource.SLOW_RESOURCE_CPU && isContended())
         && !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
         && !isHigh(NodePerformance::getRoundTripMicros, RECOVERY)
         && !isHigh(NodePerformance::getSyncMicros, RECOVERY)

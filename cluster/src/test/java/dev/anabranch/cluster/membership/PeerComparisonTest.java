@@ -62,7 +62,16 @@ class PeerComparisonTest {
         .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
     assertThat(compareWith(contended, busy).findSlowResource())
         .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
-    assertThat(compareWith(contended, busy).hasRecovered()).isFalse();
+    assertThat(compareWith(contended, busy).hasRecovered(SlowResource.SLOW_RESOURCE_CPU)).isFalse();
+  }
+
+  @Test
+  void idleNodeOnSharedProcessorsReturnsAfterAnEvictionForAnotherResource() {
+    NodePerformance peer = NORMAL.toBuilder().setUtilization(1).setForeignUtilization(0.55).build();
+    NodePerformance idle = peer.toBuilder().setForeignUtilization(0.92).build();
+
+    assertThat(compareWith(idle, peer).hasRecovered(SlowResource.SLOW_RESOURCE_NETWORK)).isTrue();
+    assertThat(compareWith(idle, peer).hasRecovered(SlowResource.SLOW_RESOURCE_DISK)).isTrue();
   }
 
   @Test
@@ -83,7 +92,7 @@ class PeerComparisonTest {
         compareWith(NORMAL.toBuilder().setSyncMicros(15_000).build(), NORMAL);
 
     assertThat(comparison.findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
-    assertThat(comparison.hasRecovered()).isFalse();
+    assertThat(comparison.hasRecovered(SlowResource.SLOW_RESOURCE_DISK)).isFalse();
   }
 
   private static PeerComparison compareWith(NodePerformance node, NodePerformance peer) {
