@@ -3,6 +3,7 @@ package dev.anabranch.server.failover;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Lists;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.Futures;
@@ -40,6 +41,7 @@ final class LeaseHolder {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseHolder.class);
   private static final Duration DECLARATION_REPORT_LIFETIME = Duration.ofMinutes(1);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final int REFUSALS_PER_WARNING = 60;
 
   private final FailoverContext context;
   private final NodeClock clock;
@@ -48,6 +50,7 @@ final class LeaseHolder {
   private SiteIdentity identity;
   private boolean renewedSinceLastRound;
   private boolean registering;
+  private int refusalCount;
   private long heldSinceNanos;
   private SurvivorDeclaration reportedDeclaration = SurvivorDeclaration.getDefaultInstance();
   private long declarationReportNanos;
@@ -217,6 +220,7 @@ final class LeaseHolder {
           RegisterSiteCommand.newBuilder()
               .setSite(context.getLocalSite())
               .setIncarnation(requester.getIncarnation())
+              .setHadLease(requester.getRenewalCount() > 0)
               .addAllNodeNames(
                   Lists.transform(
                       context.topology().getNodes(context.getLocalSite()), NodeId::name)));
@@ -225,7 +229,14 @@ final class LeaseHolder {
         session.getLoop(),
         context.directoryClient().sendCommand(command, CALL_TIMEOUT),
         _ -> registering = false,
-        _ -> registering = false);
+        this::handleRegistrationFailure);
+  }
+
+  private void handleRegistrationFailure(ApiException failure) {
+    registering = false;
+    if (failure.getCode() == Code.FAILED_PRECONDITION && refusalCount++ % REFUSALS_PER_WARNING == 0) {
+      LOGGER.warn("This site serves nothing until it is registered. {}", failure.getMessage());
+    }
   }
 
   private void stageNewIncarnation() {

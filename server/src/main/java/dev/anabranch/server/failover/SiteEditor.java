@@ -47,6 +47,7 @@ final class SiteEditor {
         || previous.getRefusedIncarnationsList().contains(command.getIncarnation())) {
       return;
     }
+    checkPredecessorStopped(previous, command);
     change.putSite(createSuccessor(previous, command, change.getRevision()));
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (namespace.getRetiredSitesList().contains(site)) {
@@ -132,6 +133,23 @@ final class SiteEditor {
       }
       change.putNamespace(setRetired(namespace, site, true));
       markWindowsLost(change, namespace.getId(), site);
+    }
+  }
+
+  /**
+   * Former nodes on old or empty disks that are cut off from the rest of their site look like its
+   * restore. Only the lease shows that the site lives on. An incarnation that has had the lease can
+   * return, because such nodes can have registered while it was isolated.
+   */
+  private void checkPredecessorStopped(SiteRecord previous, RegisterSiteCommand command) {
+    if (deploymentSites.size() > 1
+        && previous.getIncarnation() != 0
+        && !command.getHadLease()
+        && !monitor.lacksLease(command.getSite())) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Other nodes of site %s can still hold its lease. If they are running, restore the connection to them."
+              .formatted(command.getSite()));
     }
   }
 

@@ -91,6 +91,11 @@ final class VoterMonitor {
     return leases.stream().allMatch(lease -> lease.getRemainingMillis() <= -delay.toMillis());
   }
 
+  /** Returns whether a majority has reported, and none of them knows of a lease of {@code site}. */
+  boolean lacksLease(String site) {
+    return hasQuorum(listRecentReports()) && !hasLease(site);
+  }
+
   boolean hasLease(String site) {
     return listReportedLeases(listRecentReports(), site).stream()
         .anyMatch(lease -> lease.getRemainingMillis() > 0);
