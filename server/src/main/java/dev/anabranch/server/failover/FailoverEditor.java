@@ -61,7 +61,8 @@ final class FailoverEditor {
     NamespaceRecord namespace = change.getNamespace(namespaceId);
     long version =
         FailoverVersions.getNextVersion(
-            Math.max(namespace.getFailoverVersion(), namespace.getFailoverVersionFloor()),
+            Math.max(namespace.getFailoverVersion(), namespace.getFailoverVersionFloor())
+                + countSkippedVersions(namespace),
             deploymentSites.indexOf(targetSite));
     finishAttempt(
         change,
@@ -80,6 +81,21 @@ final class FailoverEditor {
         namespace.getPendingFailover().toBuilder()
             .setState(FailoverState.FAILOVER_STATE_ABORTED)
             .setAbortReason(reason));
+  }
+
+  /**
+   * The directory of the only site can be an old copy, whose next versions have been used since.
+   * Its versions therefore rise with the wall clock, by one of this site per millisecond.
+   */
+  private long countSkippedVersions(NamespaceRecord namespace) {
+    if (deploymentSites.size() > 1) {
+      return 0;
+    }
+    long previousMillis =
+        namespace.getFailoversCount() == 0
+            ? 0
+            : Timestamps.toMillis(namespace.getFailoversList().getLast().getEndTime());
+    return FailoverVersions.INCREMENT * Math.max(0, clock.getWallClockMillis() - previousMillis);
   }
 
   private void finishAttempt(

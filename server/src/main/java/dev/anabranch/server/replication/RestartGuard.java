@@ -10,7 +10,8 @@ import dev.anabranch.server.store.PartitionTable;
 /**
  * Blocks the namespaces of a partition after a {@linkplain LeaderSession#getRestartId restart}. Its
  * rows and its site's directory can be old copies, so any failover version that it knows can have
- * further entries at other sites. {@link RestartRecovery} unblocks it.
+ * further entries at other sites, in task tokens or in workers' caches. {@link RestartRecovery}
+ * unblocks it.
  */
 final class RestartGuard {
   private final LeaderSession leader;
@@ -21,8 +22,7 @@ final class RestartGuard {
   RestartGuard(LeaderSession leader, ReplicationContext context, RestartRecord stored) {
     this.leader = leader;
     this.directory = context.directory();
-    // In a deployment of one site, no entry exists outside the partition's own disks.
-    this.restartId = context.topology().getSites().size() > 1 ? leader.getRestartId() : 0;
+    this.restartId = leader.getRestartId();
     this.record = stored.getRestartId() == restartId ? stored : RestartRecord.getDefaultInstance();
   }
 
