@@ -127,6 +127,21 @@ public final class LocalReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public CompletableFuture<Void> recreateGroup(GroupId group) {
+    return callLoop(
+        group,
+        loop -> {
+          loop.recreateGroup(group);
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
+  @Override
+  public boolean acceptsDataLoss() {
+    return host.options().acceptsDataLoss();
+  }
+
+  @Override
   public CompletableFuture<Void> addLearner(GroupId group, NodeId node) {
     return callReplica(group, replica -> replica.getSessions().addLearner(node));
   }

@@ -12,6 +12,7 @@ import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.HardState;
 import dev.anabranch.protocol.consensus.LogEntry;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -220,6 +222,26 @@ final class Replica {
         log.appendEntry(LogEntry.newBuilder().setIndex(1).setMembers(members.encode()).build());
       }
     }
+    requestCycle();
+  }
+
+  /**
+   * Starts the group again without rows. Its term and index come from the wall clock, so that they
+   * exceed those of any disk that is found later.
+   */
+  void recreateGroup() {
+    LOGGER.warn("Creating {} again, because no node has a replica of it", group);
+    long nowMillis = host.runtime().getClock().getWallClockMillis();
+    log.saveHardState(log.getHardState().toBuilder().clearDropped().clearCreatedEmpty().build());
+    log.saveVote(Math.max(nowMillis, log.getCurrentTerm() + 1), null);
+    var members = new GroupMembers(List.of(host.transport().getLocalNode()), List.of());
+    transfer.startWithoutRows(
+        AppliedState.newBuilder()
+            .setTerm(log.getCurrentTerm())
+            .setIndex(TimeUnit.MILLISECONDS.toMicros(log.getCurrentTerm()))
+            .setMembers(members.encode())
+            .build());
+    publishStatus();
     requestCycle();
   }
 

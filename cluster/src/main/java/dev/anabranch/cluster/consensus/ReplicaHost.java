@@ -31,6 +31,15 @@ public interface ReplicaHost extends AutoCloseable {
    */
   CompletableFuture<Void> createGroup(GroupId group, List<NodeId> voters);
 
+  /**
+   * Creates {@code group} without rows, and with this node as its only voter, unless the node has a
+   * replica of it. Call it only if no other node has one.
+   */
+  CompletableFuture<Void> recreateGroup(GroupId group);
+
+  /** Returns whether the node was started with {@code --accept-data-loss}. */
+  boolean acceptsDataLoss();
+
   FoundingFilter getFoundingFilter();
 
   /** Adds a member that receives the log but does not vote. Completes when that has committed. */

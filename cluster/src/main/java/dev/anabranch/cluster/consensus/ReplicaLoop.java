@@ -92,6 +92,12 @@ final class ReplicaLoop {
     getOrAddReplica(group.getNumber()).bootstrapGroup(voters);
   }
 
+  void recreateGroup(GroupId group) {
+    if (findReplica(group) == null) {
+      getOrAddReplica(group.getNumber()).recreateGroup();
+    }
+  }
+
   void dropReplica(GroupId group) {
     Replica replica = getOrAddReplica(group.getNumber());
     if (!replica.isDropped()) {

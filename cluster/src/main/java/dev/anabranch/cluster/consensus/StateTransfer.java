@@ -121,6 +121,14 @@ final class StateTransfer implements ReplicatedState {
     }
   }
 
+  /** Makes {@code base} the state, without any rows. It is complete once that is durable. */
+  void startWithoutRows(AppliedState base) {
+    log.discardEntries(base);
+    rows.resetRows(base);
+    attempt++;
+    flushRows();
+  }
+
   /** Returns whether applying entries now would make the chunk in flight too old. */
   boolean isApplyPaused() {
     return step == Step.FETCHING;

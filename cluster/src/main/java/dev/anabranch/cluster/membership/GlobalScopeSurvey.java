@@ -73,7 +73,9 @@ final class GlobalScopeSurvey {
       unjoinedSites.clear();
       pollCount = 0;
     } else if (status.voters().stream().allMatch(voter -> isLocal(voter.site()))) {
-      listAwaitedSites().stream().filter(calledSites::add).forEach(site -> pollAddedSite(site, status.learners()));
+      listAwaitedSites().stream()
+          .filter(calledSites::add)
+          .forEach(site -> pollAddedSite(site, status.learners()));
       if (++pollCount % POLLS_PER_WARNING == 0 && !listAwaitedSites().isEmpty()) {
         LOG.warn(
             "The global metadata group has restarted, and waits for the sites {} to show that they have not joined it. Start them, or restore the connection",
@@ -128,11 +130,7 @@ final class GlobalScopeSurvey {
     NodeId node = nodes.get(pollCount % nodes.size());
     DescribeSiteRequest request = DescribeSiteRequest.newBuilder().setIncludeState(true).build();
     Futures.handleOutcome(
-        transport.call(
-            node,
-            MembershipMethods.DESCRIBE_SITE,
-            request,
-            CALL_TIMEOUT),
+        transport.call(node, MembershipMethods.DESCRIBE_SITE, request, CALL_TIMEOUT),
         loop,
         (response, failure) -> {
           calledSites.remove(site);

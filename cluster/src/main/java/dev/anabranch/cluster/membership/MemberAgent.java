@@ -267,6 +267,7 @@ final class MemberAgent {
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
             .setFoundingId(view.getState().getFoundingId())
+            .setAcceptsDataLoss(replicaHost.acceptsDataLoss())
             .setWarmingUp(warmingUp)
             .setStopping(stopping);
     if (ready && !warmingUp) {
@@ -320,6 +321,10 @@ final class MemberAgent {
           "drop",
           group,
           replicaHost.dropReplica(group).thenRun(() -> view.removeReplicaStatus(group)));
+    }
+    for (int routingKey : response.getLostGroupsList()) {
+      GroupId group = WireNames.decodeGroup(routingKey, options.partitionCount());
+      logFailure("create", group, replicaHost.recreateGroup(group));
     }
     boolean joined =
         !view.getState().getFounding() && response.getLiveNodesList().contains(localNode.name());

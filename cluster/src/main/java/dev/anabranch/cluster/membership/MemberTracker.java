@@ -130,7 +130,8 @@ final class MemberTracker {
         .isPresent();
   }
 
-  private Optional<HeartbeatRequest> findHeartbeat(String name) {
+  /** Returns the last heartbeat of a live node. */
+  Optional<HeartbeatRequest> findHeartbeat(String name) {
     return Optional.ofNullable(contactsByName.get(name))
         .filter(_ -> isLive(name))
         .map(Contact::heartbeat);

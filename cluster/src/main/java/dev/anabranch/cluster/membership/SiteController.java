@@ -44,6 +44,7 @@ final class SiteController implements GroupLeader {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
   private static final int TICKS_PER_ANNOUNCEMENT = 2;
+  private static final int TICKS_PER_WARNING = 120;
 
   /**
    * For a site of an earlier release. It is fixed, so that copies of its old disks get the same.
@@ -58,6 +59,7 @@ final class SiteController implements GroupLeader {
   private final MemberTracker tracker;
   private final Rebalancer rebalancer;
   private final SlowNodeDetector slowNodeDetector;
+  private final LostPartitionDetector lostPartitionDetector;
   private final RandomGenerator random;
   private long tickCount;
   private SiteState stagedState;
@@ -74,6 +76,7 @@ final class SiteController implements GroupLeader {
     this.rebalancer =
         new Rebalancer(session.getLoop(), context.router(), context.transport(), tracker, view);
     this.slowNodeDetector = new SlowNodeDetector(context.clock(), tracker);
+    this.lostPartitionDetector = new LostPartitionDetector(tracker);
     this.stagedState = state;
     this.committedState = state;
   }
@@ -137,6 +140,9 @@ final class SiteController implements GroupLeader {
             routingKey ->
                 hasLeftGroup(node, WireNames.decodeGroup(routingKey, options.partitionCount())))
         .forEach(response::addObsoleteGroups);
+    lostPartitionDetector
+        .listPartitionsToCreate(committedState, request)
+        .forEach(group -> response.addLostGroups(WireNames.encodeGroup(group)));
     Set<Integer> hostedGroups = new HashSet<>(request.getHostedGroupsList());
     response.setLacksReplica(
         Stream.concat(view.getSiteGroups().stream(), Stream.of(GroupId.GLOBAL_METADATA))
@@ -220,6 +226,9 @@ final class SiteController implements GroupLeader {
     }
     if (++tickCount % TICKS_PER_ANNOUNCEMENT == 0) {
       announceToSilentMembers();
+    }
+    if (tickCount % TICKS_PER_WARNING == 0) {
+      lostPartitionDetector.logUnhostedPartitions(committedState);
     }
     if (!stagedState.getGlobalFounded() && tracker.findReport(GroupId.GLOBAL_METADATA) != null) {
       stageState(stagedState.toBuilder().setGlobalFounded(true).build());

@@ -115,7 +115,9 @@ final class SlowNodeDetector {
   private SlowNode decideRecovery(SiteState state, SlowNode node) {
     String name = node.getName();
     boolean hasRecovered =
-        compareWithPeers(state, name).filter(peers -> peers.hasRecovered(node.getResource())).isPresent();
+        compareWithPeers(state, name)
+            .filter(peers -> peers.hasRecovered(node.getResource()))
+            .isPresent();
     Duration recoveryTime = RECOVERY_BACKOFF.getDelay(node.getEvictionCount());
     if (hasHeldFor(conditionStartNanos, name, hasRecovered, recoveryTime)) {
       LOG.info("Node {} serves again after {} s of normal latency", name, recoveryTime.toSeconds());

@@ -234,7 +234,8 @@ final class LeaseHolder {
 
   private void handleRegistrationFailure(ApiException failure) {
     registering = false;
-    if (failure.getCode() == Code.FAILED_PRECONDITION && refusalCount++ % REFUSALS_PER_WARNING == 0) {
+    if (failure.getCode() == Code.FAILED_PRECONDITION
+        && refusalCount++ % REFUSALS_PER_WARNING == 0) {
       LOGGER.warn("This site serves nothing until it is registered. {}", failure.getMessage());
     }
   }

@@ -140,10 +140,6 @@ final class AwaitedNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Nothing creates a partition again whose replicas are all lost in a site that lives on",
-      withExceptions = AssertionError.class)
   void createsPartitionAgainWhoseOnlyReplicaWasGivenUp() {
     startScenario(ScenarioOptions.DEFAULT.withPartitionCount(3).withConfigValue("replicas", 1));
     SimulatedSite west = scenario.getSite("west");

@@ -81,7 +81,8 @@ class OnlySiteRestartTest {
   private void verifyRefusal(ByteString lostToken) {
     ByteString token = startActivity();
     assertThat(token).isNotEqualTo(lostToken);
-    assertThatThrownBy(() -> completeActivity(lostToken)).hasMessageContaining("invalid activityID");
+    assertThatThrownBy(() -> completeActivity(lostToken))
+        .hasMessageContaining("invalid activityID");
     completeActivity(token);
   }
 
