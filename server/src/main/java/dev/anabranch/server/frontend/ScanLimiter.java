@@ -32,10 +32,12 @@ final class ScanLimiter {
     }
     // A count can scan for seconds, and must delay neither lists nor an operator's reports.
     String group = method.getServiceName() + (methodName.startsWith("Count") ? "/Count" : "/List");
-    MemoryBudget budget =
-        budgetsByGroup.computeIfAbsent(
-            group, _ -> new MemoryBudget(MAX_RUNNING_CALL_COUNT * BYTES_PER_CALL));
     return (request, context) -> {
+      // A client's list of schedules holds its reservation while the server lists their runs.
+      MemoryBudget budget =
+          budgetsByGroup.computeIfAbsent(
+              context.isServerCall() ? group + "/Server" : group,
+              _ -> new MemoryBudget(MAX_RUNNING_CALL_COUNT * BYTES_PER_CALL));
       Errors.requireBelowLimit(
           "lists or counts that wait on this node",
           budget.getWaitingCount(),

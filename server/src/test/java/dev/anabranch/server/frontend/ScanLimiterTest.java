@@ -2,6 +2,9 @@ package dev.anabranch.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.temporal.api.workflowservice.v1.ListSchedulesResponse;
+import io.temporal.api.workflowservice.v1.ListSchedulesRequest;
+import java.util.concurrent.Future;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -60,9 +63,47 @@ class ScanLimiterTest {
     assertThat(calls).allMatch(CompletableFuture::isDone);
   }
 
+  @Test
+  void listsThatCallAnotherListDoNotWaitForEachOther() {
+    CompletableFuture<Void> allAdmitted = new CompletableFuture<>();
+    dispatcher.register(
+        WorkflowServiceGrpc.getListSchedulesMethod(),
+        (_, _) ->
+            allAdmitted
+                .thenCompose(_ -> listAsServer())
+                .thenApply(_ -> ListSchedulesResponse.getDefaultInstance()));
+    var calls =
+        Stream.generate(
+                () ->
+                    dispatcher.call(
+                        WorkflowServiceGrpc.getListSchedulesMethod(),
+                        ListSchedulesRequest.getDefaultInstance(),
+                        createContext()))
+            .limit(100)
+            .toList();
+
+    allAdmitted.complete(null);
+    assertThat(startedCount).isEqualTo(8);
+    response.complete(ListWorkflowExecutionsResponse.getDefaultInstance());
+
+    assertThat(calls).allMatch(call -> call.state() == Future.State.SUCCESS);
+  }
+
+  private CompletableFuture<ListWorkflowExecutionsResponse> listAsServer() {
+    CallContext context = createContext();
+    context.markServerCall();
+    return dispatcher.callAsServer(
+        WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+        ListWorkflowExecutionsRequest.getDefaultInstance(),
+        context);
+  }
+
+  private CallContext createContext() {
+    return new CallContext(clock, Duration.ofSeconds(10), CallHeaders.JAVA_SDK);
+  }
+
   private List<CompletableFuture<ListWorkflowExecutionsResponse>> startLists(int callCount) {
-    return Stream.generate(
-            () -> new CallContext(clock, Duration.ofSeconds(10), CallHeaders.JAVA_SDK))
+    return Stream.generate(this::createContext)
         .limit(callCount)
         .map(
             context ->
