@@ -1,5 +1,7 @@
 package dev.anabranch.server.outbox;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.Futures;
@@ -31,6 +33,10 @@ import org.slf4j.LoggerFactory;
 final class OutboxDispatcher implements GroupLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboxDispatcher.class);
   private static final int MAX_SENDER_COUNT = 1_024;
+
+  /** A namespace can always have this many, because another's senders can wait without end. */
+  private static final int RESERVED_SENDER_COUNT = 128;
+
   private static final int SCAN_PAGE_SIZE = 64;
   private static final Duration RESCAN_DELAY = Duration.ofSeconds(2);
   private static final byte[] EMPTY_VALUE = {};
@@ -40,6 +46,7 @@ final class OutboxDispatcher implements GroupLeader {
   private final NodeRuntime runtime;
   private final boolean confirmsMessages;
   private final Map<WorkflowKey, OutboxSender> senders = new HashMap<>();
+  private final Multiset<String> senderNamespaceIds = HashMultiset.create();
 
   /** The namespaces with a scan in progress or scheduled, and whether another must follow it. */
   private final Map<String, Boolean> scans = new HashMap<>();
@@ -70,6 +77,7 @@ final class OutboxDispatcher implements GroupLeader {
   @Override
   public void close() {
     senders.clear();
+    senderNamespaceIds.clear();
   }
 
   private void handleStateChange(StateChange change, KeyValueWriter writer) {
@@ -92,7 +100,7 @@ final class OutboxDispatcher implements GroupLeader {
     }
     OutboxSender sender = senders.get(key);
     if (sender == null) {
-      if (senders.size() >= MAX_SENDER_COUNT) {
+      if (!canAddSenders(key.namespaceId(), 1)) {
         requestScan(key.namespaceId(), RESCAN_DELAY);
         return;
       }
@@ -105,12 +113,19 @@ final class OutboxDispatcher implements GroupLeader {
               confirmsMessages,
               isComplete -> removeSender(key, isComplete));
       senders.put(key, sender);
+      senderNamespaceIds.add(key.namespaceId());
     }
     sender.readMessages();
   }
 
+  private boolean canAddSenders(String namespaceId, int senderCount) {
+    return senders.size() + senderCount <= MAX_SENDER_COUNT
+        || senderNamespaceIds.count(namespaceId) + senderCount <= RESERVED_SENDER_COUNT;
+  }
+
   private void removeSender(WorkflowKey key, boolean isComplete) {
     senders.remove(key);
+    senderNamespaceIds.remove(key.namespaceId());
     if (!isComplete) {
       requestScan(key.namespaceId(), RESCAN_DELAY);
     }
@@ -131,7 +146,7 @@ final class OutboxDispatcher implements GroupLeader {
       scans.remove(namespaceId);
       return;
     }
-    if (senders.size() + SCAN_PAGE_SIZE > MAX_SENDER_COUNT) {
+    if (!canAddSenders(namespaceId, SCAN_PAGE_SIZE)) {
       partition
           .getSession()
           .getLoop()

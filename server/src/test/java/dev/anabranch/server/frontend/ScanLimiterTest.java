@@ -2,18 +2,18 @@ package dev.anabranch.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.temporal.api.workflowservice.v1.ListSchedulesResponse;
-import io.temporal.api.workflowservice.v1.ListSchedulesRequest;
-import java.util.concurrent.Future;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.temporal.api.workflowservice.v1.ListSchedulesRequest;
+import io.temporal.api.workflowservice.v1.ListSchedulesResponse;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
