@@ -1,14 +1,12 @@
 package dev.anabranch.server.failover;
 
 import com.google.protobuf.Empty;
-import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transport.FormatRange;
 import java.time.Duration;
@@ -51,8 +49,8 @@ final class FormatUpgrader {
     transport.register(GET_FORMAT_RANGE, (_, _) -> CompletableFuture.completedFuture(range));
   }
 
-  /** Completes with whether a node of {@code site} answers that it has format version 1. */
-  static CompletableFuture<Boolean> isAtVersion1(FailoverContext context, String site) {
+  /** Completes with whether a node of {@code site} answers that it has a later version than 1. */
+  static CompletableFuture<Boolean> isUpgraded(FailoverContext context, String site) {
     return Futures.collectAll(
             context.topology().getNodes(site).stream()
                 .map(
@@ -63,9 +61,7 @@ final class FormatUpgrader {
                             .handle(
                                 (range, failure) ->
                                     failure == null
-                                        ? range.getMaxVersion() == FormatVersions.VERSION_1
-                                        : ApiException.fromFailure(failure).getCode()
-                                            == Code.UNIMPLEMENTED))
+                                        && range.getMaxVersion() > FormatVersions.VERSION_1))
                 .toList())
         .thenApply(answers -> answers.contains(true));
   }

@@ -88,13 +88,13 @@ final class ReplicationProbe {
     if (otherSites.size() < 2) {
       return CompletableFuture.completedFuture(true);
     }
-    return FormatUpgrader.isAtVersion1(context, targetSite)
+    return FormatUpgrader.isUpgraded(context, targetSite)
         .thenCompose(
-            isUnfenced ->
-                isUnfenced
-                    ? callAllPartitions(
-                        index -> requireCoveredSite(namespace, index, targetSite, otherSites))
-                    : CompletableFuture.completedFuture(List.of()));
+            isUpgraded ->
+                isUpgraded
+                    ? CompletableFuture.completedFuture(List.of())
+                    : callAllPartitions(
+                        index -> requireCoveredSite(namespace, index, targetSite, otherSites)));
   }
 
   private CompletableFuture<Boolean> requireCoveredSite(

@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SiteAdditionScenarioTest {
   private static final List<String> SITES = List.of("east", "central", "west", "north");
@@ -70,5 +74,34 @@ final class SiteAdditionScenarioTest {
     added.getClient().signalWorkflow("shipment", "arrived");
     added.getClient().awaitResult("shipment");
     scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void onlySiteThatRestartsAsAWholeWaitsForTheAddedSite(int nodeCount) {
+    ScenarioOptions options =
+        ScenarioOptions.DEFAULT.withSites(SITES.subList(0, 1)).withNodesPerSite(nodeCount);
+    ScenarioOptions extended = options.withSites(SITES.subList(0, 2));
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+
+    east.killNodes();
+    east.getNodes().forEach(node -> node.setConfig(extended.createConfig(node.getNodeId())));
+    east.startNodes();
+    scenario.runFor(Duration.ofMinutes(2));
+
+    var signal = scenario.getRequests().createSignal("shipment", "arrived");
+    assertThatThrownBy(
+            () ->
+                east.getClient()
+                    .callOnce(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal))
+        .isInstanceOfSatisfying(
+            ApiException.class, error -> assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE));
+    scenario.addSite(extended);
+    east.getClient().awaitActive();
+    east.getClient().sendSignal(signal);
+    east.startWorker();
+    east.getClient().awaitResult("shipment");
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -22,6 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deleted runs free their rows at every site, and never return. */
 class RetentionCasesTest extends RetentionFixture {
@@ -256,8 +259,9 @@ class RetentionCasesTest extends RetentionFixture {
     finishScenario();
   }
 
-  @Test
-  void branchRepairWaitsForTheOnlySiteThatHasAKeptInput() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void branchRepairWaitsForTheOnlySiteThatHasAKeptInput(boolean isRetired) {
     scenario.expectLossOfConfirmedHistory();
     String runId = startReplicated(AWAIT_RELEASE);
     central.getClient().failOverGracefully();
@@ -274,7 +278,8 @@ class RetentionCasesTest extends RetentionFixture {
     isolation.heal();
     east.startNodes();
     scenario.runFor(Duration.ofSeconds(30));
-    east.killNodes();
+    // After a restart of east, the global group would wait for central, and no repair would start.
+    east.getNodes().forEach(node -> node.getMachine().pauseProcess());
     central.killNodes();
     scenario.runFor(Duration.ofSeconds(10));
     west.getClient()
@@ -290,10 +295,20 @@ class RetentionCasesTest extends RetentionFixture {
     cut.heal();
     east.startNodes();
     scenario.runFor(Duration.ofMinutes(1));
-    central.startNodes();
+    assertThat(getStatus(east).getQuarantinedCount()).isOne();
+    if (isRetired) {
+      west.getClient()
+          .call(
+              AdminServiceGrpc.getRetireSiteMethod(),
+              RetireSiteRequest.newBuilder().setSite("central").build());
+    } else {
+      central.startNodes();
+    }
     scenario.runFor(Duration.ofMinutes(2));
 
-    assertThat(getSignals(west)).containsExactly(revived, purged);
+    List<String> expectedSignals = isRetired ? List.of(revived) : List.of(revived, purged);
+    assertThat(getSignals(west)).isEqualTo(expectedSignals);
+    assertThat(getSignals(east)).isEqualTo(expectedSignals);
   }
 
   @Test

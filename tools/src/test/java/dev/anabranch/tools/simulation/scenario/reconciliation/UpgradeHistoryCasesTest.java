@@ -3,8 +3,10 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -23,6 +25,8 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * While the format version is 1, another site can serve any branch and activate without a fence.
@@ -57,9 +61,16 @@ class UpgradeHistoryCasesTest extends ThreeSiteFixture {
     assertThat(startStickyTask(west).getHistory().getEvents(0).getEventId()).isGreaterThan(1);
   }
 
-  @Test
-  void failoverToASiteWithoutFencesWaitsUntilItHasTheConfirmedHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverToASiteWithoutFencesWaitsUntilItHasTheConfirmedHistory(boolean isFormatUnknown) {
     startReplicated(AWAIT_RELEASE);
+    ByteString formatMethodId = UpgradeRecoveryTest.encodeMethodId("format.range");
+    scenario
+        .getNetwork()
+        .dropMatchingFrames(
+            Route.matchClass(TrafficClass.CONTROL),
+            frame -> isFormatUnknown && frame.substring(1).startsWith(formatMethodId));
     List<NetworkFault> holds = List.of(holdReplication(east, west), holdReplication(central, west));
     String confirmed = sendSignal(east, "confirmed");
     scenario.awaitReplication(List.of("east", "central"));

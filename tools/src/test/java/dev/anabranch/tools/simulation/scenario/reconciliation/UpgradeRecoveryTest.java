@@ -16,14 +16,12 @@ import dev.anabranch.tools.simulation.environment.Route;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The network hides from west what release 0.1.0 at the other sites would not provide. */
 class UpgradeRecoveryTest extends ThreeSiteFixture {
   /** Follows the first byte of a request's frame. */
-  static final ByteString FENCE_METHOD_ID =
-      ByteString.copyFrom(
-          Ints.toByteArray(
-              Hashing.murmur3_32_fixed().hashString("replication.fence-versions", UTF_8).asInt()));
+  static final ByteString FENCE_METHOD_ID = encodeMethodId("replication.fence-versions");
 
   private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
 
@@ -92,6 +90,40 @@ class UpgradeRecoveryTest extends ThreeSiteFixture {
     holds.forEach(NetworkFault::heal);
     west.getClient().awaitActive();
     assertThat(getSignals(west)).containsExactly(confirmed);
+  }
+
+  /** West stands for 0.1.0 here: nothing delays its version, and it does not await the entries. */
+  @Test
+  @ExpectedToFail(
+      value = "Release 0.1.0 decides a failover and activates it without the confirmed history",
+      withExceptions = AssertionError.class)
+  void failoverThatOnlyTheEarlierReleaseDecidesKeepsConfirmedHistory() {
+    scenario.expectLossOfConfirmedHistory();
+    ByteString namespaceId = west.getClient().describeNamespace().getNamespace().getIdBytes();
+    ByteString unknownId = ByteString.copyFromUtf8("0".repeat(namespaceId.size()));
+    ByteString shipMethodId = encodeMethodId("replication.ship");
+    scenario
+        .getNetwork()
+        .rewriteFrames(
+            Route.matchOneWay("west", "central").and(Route.matchReplication()),
+            frame -> replaceBytes(frame, namespaceId, unknownId));
+    scenario
+        .getNetwork()
+        .dropMatchingFrames(
+            Route.matchSite("west"), frame -> frame.substring(1).startsWith(shipMethodId));
+    String confirmed = sendSignal(east, "confirmed");
+    scenario.awaitReplication(List.of("east", "central"));
+    east.killNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    west.getClient().failOverByForce();
+
+    assertThat(getSignals(west)).containsExactly(confirmed);
+  }
+
+  static ByteString encodeMethodId(String methodName) {
+    return ByteString.copyFrom(
+        Ints.toByteArray(Hashing.murmur3_32_fixed().hashString(methodName, UTF_8).asInt()));
   }
 
   private void wipeWest() {
