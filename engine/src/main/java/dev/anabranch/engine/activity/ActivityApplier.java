@@ -41,6 +41,7 @@ public final class ActivityApplier {
             .setAttemptTimeMillis(timeMillis + delayMillis)
             .setInBackoff(delayMillis > 0)
             .setStepKey(stepKey)
+            .setScheduledVersion(event.getVersion())
             .setAttempt(1);
     run.setLastStepKey(stepKey).addActivities(activity);
   }

@@ -66,6 +66,11 @@ final class ActivityHandlers {
                           token,
                           method.responseParser(),
                           update -> {
+                            ActivityIdConflicts.checkLagWindow(
+                                call.getPartition().getWriteGate(),
+                                endpoint.getLagWindowErrors(),
+                                update.getDecision(),
+                                token);
                             ActivityIdConflicts.checkDeadline(
                                 update.getDecision(), token, conflictDeadlineMillis);
                             if (MultiSiteSteps.canBeMultiSite(update.getDecision(), token)) {

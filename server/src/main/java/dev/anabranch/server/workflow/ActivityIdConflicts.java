@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.activity.Activities;
+import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.state.Decision;
@@ -15,11 +16,14 @@ import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -27,8 +31,8 @@ import java.util.regex.Pattern;
 
 /**
  * Refuses an outcome that is reported by activity ID while a losing branch has a running attempt
- * with that generated ID and another input. The report can be for either step. One instance scans
- * one branch.
+ * with that generated ID and another input, or while such a branch can still arrive. The report can
+ * be for either step. One instance scans one branch.
  */
 final class ActivityIdConflicts {
   private static final Pattern COUNTER = Pattern.compile("[1-9]\\d{0,8}");
@@ -78,6 +82,34 @@ final class ActivityIdConflicts {
       throw Errors.createFailedPrecondition(
           "Activity ID %s also names a step with another input, which a rolled-back branch dispatched and which can run until %s. Report the outcome by task token.",
           token.getActivityId(), Instant.ofEpochMilli(deadlineMillis));
+    }
+  }
+
+  /**
+   * Throws {@code UNAVAILABLE} if the source of a failover had the run but not the activity, and
+   * can have given its ID to another step. That step is taken to have the same start-to-close
+   * timeout.
+   */
+  static void checkLagWindow(
+      WriteGate gate, LagWindowErrors errors, Decision decision, TaskToken token) {
+    if (token.getActivityId().isEmpty()) {
+      return;
+    }
+    RunState run = decision.getRun();
+    PendingActivity activity = Activities.findActivityById(run, token.getActivityId());
+    if (activity == null
+        || !canBeGenerated(activity)
+        || !(token.getRunId().isEmpty() || token.getRunId().equals(run.getRunId()))
+        || MultiSiteSteps.isMultiSite(decision, activity.getScheduledEventId())) {
+      return;
+    }
+    String namespaceId = decision.getContext().namespaceId();
+    long runVersion = run.getFirstTransitionId().getFailoverVersion();
+    long timeoutMillis = Times.toMillis(activity.getAttributes().getStartToCloseTimeout());
+    if (gate.listAwaitedVersions(namespaceId).stream()
+            .anyMatch(version -> runVersion <= version && version < activity.getScheduledVersion())
+        && errors.isInRetryPeriod(namespaceId, Duration.ofMillis(timeoutMillis))) {
+      throw errors.createAmbiguousActivityError(namespaceId, token.getActivityId());
     }
   }
 

@@ -54,6 +54,14 @@ final class LagWindowErrors {
         Code.UNAVAILABLE, describeWindow(namespaceId, refusal), RetryAtClient.getDefaultInstance());
   }
 
+  ApiException createAmbiguousActivityError(String namespaceId, String activityId) {
+    return new ApiException(
+        Code.UNAVAILABLE,
+        "The replication-lag window of %s is open, so the earlier site can have given activity ID %s to another step. Report the outcome by task token, or again once that site has returned or is retired, or once the activity's start-to-close timeout has passed since the failover."
+            .formatted(describeFailover(namespaceId), activityId),
+        RetryAtClient.getDefaultInstance());
+  }
+
   /** Returns whether a client can still be retrying a call that it began at the earlier site. */
   boolean isInRetryPeriod(String namespaceId, Duration retryPeriod) {
     return findLossyFailover(namespaceId)

@@ -168,4 +168,8 @@ public final class WorkflowEndpoint {
     }
     return response.thenCompose(result -> branchVerifier.verifyResponse(call, result));
   }
+
+  LagWindowErrors getLagWindowErrors() {
+    return lagWindowErrors;
+  }
 }

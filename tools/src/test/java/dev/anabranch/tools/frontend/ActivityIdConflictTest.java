@@ -36,12 +36,71 @@ class ActivityIdConflictTest {
   private String activityId;
 
   @Test
-  @ExpectedToFail(
-      value = "The site does not know the losing branch",
-      withExceptions = AssertionError.class)
   void resultIsRefusedBeforeTheTailHasArrived() {
     strandActivity("1");
     forkAtWest("order-B");
+
+    assertThatThrownBy(this::completeById).isInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void resultIsAcceptedByTokenBeforeTheTailHasArrived() {
+    strandActivity("1");
+
+    westWorker.completeActivity(forkAtWest("order-B"));
+
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  void resultIsAcceptedWithoutTheTailOnceItsTimeoutHasPassedSinceTheFailover() {
+    strandActivity("1");
+    west.failOverByForce();
+    scenario.runFor(Duration.ofSeconds(LOST_TIMEOUT_SECONDS / 2));
+    startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
+    assertThatThrownBy(this::completeById).hasMessageContaining("replication-lag window");
+    scenario.runFor(Duration.ofSeconds(LOST_TIMEOUT_SECONDS / 2));
+
+    completeById();
+
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  void resultOfAReplicatedActivityIsAcceptedWithoutTheTail() {
+    activityId = "1";
+    eastWorker.getClient().startWorkflow(WORKFLOW_ID);
+    startActivity(eastWorker, "order-A", LOST_TIMEOUT_SECONDS);
+    scenario.awaitReplication();
+    scenario.getSite("east").holdReplication();
+    west.failOverByForce();
+
+    completeById();
+
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  void resultOfALaterRunIsAcceptedWithoutTheTail() {
+    activityId = "1";
+    scenario.getSite("east").holdReplication();
+    west.failOverByForce();
+    west.startWorkflow(WORKFLOW_ID);
+    startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
+
+    completeById();
+
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An ID that the application chose is taken to name one step",
+      withExceptions = AssertionError.class)
+  void resultIsRefusedIfTheApplicationCountsItsSteps() {
+    strandActivity("step-3");
+    forkAtWest("order-B");
+    deliverTail();
 
     assertThatThrownBy(this::completeById).isInstanceOf(ApiException.class);
   }
