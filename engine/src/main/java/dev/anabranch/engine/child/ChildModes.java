@@ -25,6 +25,7 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,30 @@ public final class ChildModes {
   public static void terminateRun(Decision decision) {
     TerminateHandler.terminateByServer(
         decision, TERMINATION_REASON, RollbackTermination.ORPHAN.getIdentity());
+  }
+
+  /**
+   * Terminates an orphan that gets no command. Its outbox keeps a request to itself, whose delivery
+   * takes back its inputs.
+   */
+  public static void terminateWithoutCommand(Decision decision) {
+    String startId = Suspensions.getStartId(decision.getRun());
+    terminateRun(decision);
+    sendTerminationRequest(decision, decision.getWorkflowId(), startId);
+  }
+
+  /** Enqueues the termination of an orphan in a form that format version 1 has. */
+  static void sendTerminationRequest(Decision decision, String workflowId, String startId) {
+    HistoryEvent.Builder event = TerminateHandler.createEvent(decision, TERMINATION_REASON);
+    event
+        .getWorkflowExecutionTerminatedEventAttributesBuilder()
+        .setIdentity(RollbackTermination.ORPHAN.getIdentity());
+    ParentClosePolicies.sendCloseRequest(decision, startId, workflowId, event);
+  }
+
+  public static boolean terminatesOrphan(WorkflowMessage message) {
+    return message.getChildModeCommand().getMode() == CHILD_MODE_TERMINATED
+        || RollbackTermination.ORPHAN.matchesEvent(message.getRequestEvent());
   }
 
   /** Compares a child's reported mode with the one that the parent's branch requires. */

@@ -5,10 +5,8 @@ import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 
 import dev.anabranch.engine.run.CloseEvents;
-import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -17,7 +15,6 @@ import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Lineage;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import io.temporal.api.history.v1.HistoryEvent;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -98,13 +95,7 @@ public final class Orphans {
       ChildModes.sendCommand(
           decision, orphan.getWorkflowId(), orphan.getMessageId(), CHILD_MODE_TERMINATED);
     } else {
-      HistoryEvent.Builder event =
-          TerminateHandler.createEvent(decision, ChildModes.TERMINATION_REASON);
-      event
-          .getWorkflowExecutionTerminatedEventAttributesBuilder()
-          .setIdentity(RollbackTermination.ORPHAN.getIdentity());
-      ParentClosePolicies.sendCloseRequest(
-          decision, orphan.getMessageId(), orphan.getWorkflowId(), event);
+      ChildModes.sendTerminationRequest(decision, orphan.getWorkflowId(), orphan.getMessageId());
     }
   }
 

@@ -67,6 +67,11 @@ public final class MessageReceiver {
         yield toReply(isAccepted ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
       case REQUEST_EVENT -> {
+        if (ChildModes.terminatesOrphan(message)
+            && message.getSender().getWorkflowId().equals(decision.getWorkflowId())) {
+          // The sender has terminated itself.
+          yield toReply(Outcome.OUTCOME_ACCEPTED);
+        }
         InputOccurrence earlier = inputs.findInput(inputId);
         if (earlier == null) {
           yield toReply(receiveRequest(decision, message, receipt));

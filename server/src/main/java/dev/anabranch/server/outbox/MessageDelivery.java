@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.rpc.Code;
+import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.child.OrphanInputs;
 import dev.anabranch.engine.child.TrimmedChildren;
@@ -22,7 +23,6 @@ import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.ChildDetached;
-import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -132,8 +132,7 @@ final class MessageDelivery {
 
   private CompletableFuture<DeliverMessageResponse.Builder> recoverOrphanInputs(
       DeliverMessageResponse.Builder response) {
-    if (message.getChildModeCommand().getMode() != ChildMode.CHILD_MODE_TERMINATED
-        || !response.hasUnreplicatedId()) {
+    if (!ChildModes.terminatesOrphan(message) || !response.hasUnreplicatedId()) {
       return completedFuture(response);
     }
     return new OrphanRecovery(partition, key, message, request.getFailoverVersion())

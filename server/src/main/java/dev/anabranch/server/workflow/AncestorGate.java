@@ -143,7 +143,7 @@ final class AncestorGate {
           if (decision.hasOpenRun()
               && ChildCheck.isRequired(decision.getRun())
               && Suspensions.getStartId(decision.getRun()).equals(startId)) {
-            ChildModes.terminateRun(decision);
+            ChildModes.terminateWithoutCommand(decision);
           }
           return false;
         });

@@ -47,7 +47,7 @@ public final class InvariantMonitor implements WorkerListener {
     this.sites = new ArrayList<>(initialSites);
     this.intactSites = new HashSet<>(sites);
     this.ledger = new TransitionLedger(scheduler);
-    this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger);
+    this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger, relays);
     this.multiSiteInvariant = new MultiSiteInvariant(ledger, sites);
     this.invariants =
         Lists.newArrayList(

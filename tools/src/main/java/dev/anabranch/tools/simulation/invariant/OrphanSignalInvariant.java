@@ -2,7 +2,6 @@ package dev.anabranch.tools.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
-import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -10,14 +9,12 @@ import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
- * A signal is taken back only from its last recipient, and only if that is a closed chain whose
- * termination as an orphan was commanded. {@link SignalDeliveryInvariant} and {@link
+ * A signal is taken back only from its last recipient, and only if that is a closed chain that was
+ * terminated or replaced as an orphan. {@link SignalDeliveryInvariant} and {@link
  * SingleEffectInvariant} allow one more delivery after such a record. A terminated orphan keeps no
  * signal of a client.
  */
@@ -36,7 +33,7 @@ final class OrphanSignalInvariant implements Invariant {
 
   private void checkTree(WorkflowTree tree) {
     Map<String, String> recipientsByInputId = new HashMap<>();
-    Set<String> orphanIds = new HashSet<>();
+    orphans.beginBranch();
     String currentStartId = "";
     for (StoredTransition transition : tree.getWinningTip().getBranch()) {
       List<TransitionRecord> records = transition.getRecords();
@@ -44,11 +41,7 @@ final class OrphanSignalInvariant implements Invariant {
         if (records.get(index).hasRunStarted()) {
           currentStartId = TerminatedOrphans.getStartId(records.get(index).getRunStarted());
         }
-        // A chain of format version 1 gets no command, and nothing takes its signals back.
-        if (RollbackTermination.ORPHAN.matchesEvent(records.get(index).getEvent())
-            && orphans.containsChain(currentStartId)) {
-          orphanIds.add(currentStartId);
-        }
+        orphans.addRecord(records.get(index), currentStartId);
         InputReceipt receipt = records.get(index).getInput();
         String orphanId = receipt.getOrphanStartId();
         if (!orphanId.isEmpty()) {
@@ -72,7 +65,7 @@ final class OrphanSignalInvariant implements Invariant {
       recipientsByInputId.forEach(
           (inputId, startId) ->
               verify(
-                  !inputId.startsWith("signal/") || !orphanIds.contains(startId),
+                  !inputId.startsWith("signal/") || !orphans.isTerminated(startId),
                   "a terminated orphan of %s keeps %s",
                   tree.getWorkflowId(),
                   inputId));

@@ -2,10 +2,13 @@ package dev.anabranch.tools.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
-import dev.anabranch.protocol.transition.SenderRelation;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
@@ -26,11 +29,19 @@ import org.jspecify.annotations.Nullable;
 final class SingleEffectInvariant implements Invariant {
   private final Set<String> committedRunIds = new HashSet<>();
   private final Set<String> completedUpdateIds = new HashSet<>();
+  private final SetMultimap<String, String> childStartIdsByInputId = HashMultimap.create();
   private final TerminatedOrphans orphans = new TerminatedOrphans();
 
   @Override
   public void observeTransition(StoredTransition transition) {
     orphans.addCommands(transition);
+    for (TransitionRecord record : transition.getRecords()) {
+      WorkflowMessage message = record.getMessageEnqueued();
+      if (!message.getPendingChildMessageId().isEmpty()) {
+        childStartIdsByInputId.put(
+            InputIds.forMessage(message.getId()), message.getPendingChildMessageId());
+      }
+    }
     for (RunEvent event : transition.getEvents()) {
       committedRunIds.add(event.getRunId());
       completedUpdateIds.add(
@@ -68,6 +79,7 @@ final class SingleEffectInvariant implements Invariant {
       Set<String> runIds = new HashSet<>();
       Map<String, String> recipientsByInputId = new HashMap<>();
       String startId = "";
+      orphans.beginBranch();
       for (StoredTransition transition : tree.getWinningTip().getBranch()) {
         if (transition.isReset()) {
           recipientsByInputId.clear();
@@ -78,6 +90,7 @@ final class SingleEffectInvariant implements Invariant {
           if (record.hasRunStarted()) {
             startId = TerminatedOrphans.getStartId(record.getRunStarted());
           }
+          orphans.addRecord(record, startId);
           InputReceipt input = record.getInput();
           if (!input.getOrphanStartId().isEmpty()) {
             // The termination of an orphan marks the signal as undelivered.
@@ -100,7 +113,7 @@ final class SingleEffectInvariant implements Invariant {
   private boolean isFirstDelivery(
       InputReceipt input, @Nullable String earlierStartId, String startId) {
     return earlierStartId == null
-        || (input.getSenderRelation() == SenderRelation.SENDER_RELATION_PARENT_OR_CHILD
+        || (childStartIdsByInputId.containsEntry(input.getInputId(), startId)
             && orphans.containsChain(earlierStartId)
             && !earlierStartId.equals(startId));
   }

@@ -1,6 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.protocol.transition.ChildMode;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
@@ -8,9 +8,13 @@ import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import java.util.HashSet;
 import java.util.Set;
 
-/** The chains whose termination as an orphan any branch has commanded. */
+/**
+ * The chains that a rollback has ended: by a termination on the branch that is being read, or by a
+ * replacement. A command leaves its sender unconfirmed, so a replacement counts from any branch.
+ */
 final class TerminatedOrphans {
-  private final Set<String> startIds = new HashSet<>();
+  private final Set<String> replacedStartIds = new HashSet<>();
+  private final Set<String> terminatedStartIds = new HashSet<>();
 
   static String getStartId(RunStarted run) {
     return run.getParentMessageId().isEmpty() ? run.getRequestId() : run.getParentMessageId();
@@ -19,13 +23,28 @@ final class TerminatedOrphans {
   void addCommands(StoredTransition transition) {
     for (TransitionRecord record : transition.getRecords()) {
       WorkflowMessage message = record.getMessageEnqueued();
-      if (message.getChildModeCommand().getMode() == ChildMode.CHILD_MODE_TERMINATED) {
-        startIds.add(message.getChildMessageId());
+      if (message.getChildModeCommand().getIsReplaced()) {
+        replacedStartIds.add(message.getChildMessageId());
       }
     }
   }
 
+  void beginBranch() {
+    terminatedStartIds.clear();
+  }
+
+  /** Receives each record of a branch in order, with the chain that is current at it. */
+  void addRecord(TransitionRecord record, String startId) {
+    if (RollbackTermination.ORPHAN.matchesEvent(record.getEvent())) {
+      terminatedStartIds.add(startId);
+    }
+  }
+
+  boolean isTerminated(String startId) {
+    return terminatedStartIds.contains(startId);
+  }
+
   boolean containsChain(String startId) {
-    return startIds.contains(startId);
+    return isTerminated(startId) || replacedStartIds.contains(startId);
   }
 }

@@ -32,10 +32,12 @@ import java.util.stream.Stream;
  */
 final class WinningBranchDispatchInvariant implements Invariant {
   private final TransitionLedger ledger;
+  private final RelayLog relays;
   private final Set<TaskToken> deliveredTokens = new HashSet<>();
   private final List<QueryToken> cachedQueries = new ArrayList<>();
 
-  WinningBranchDispatchInvariant(TransitionLedger ledger) {
+  WinningBranchDispatchInvariant(TransitionLedger ledger, RelayLog relays) {
+    this.relays = relays;
     this.ledger = ledger;
   }
 
@@ -55,9 +57,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
   public void observeCall(CallRecord call) {
     if (call.error() == null
         && call.request() instanceof RespondActivityTaskCompletedRequest completion) {
-      if (!isRetryOfStoredResult(call, completion)) {
-        checkCompletion(call, completion.getTaskToken());
-      }
+      checkResultIsStored(call, completion);
     } else if (call.error() == null
         && call.request() instanceof RespondWorkflowTaskCompletedRequest completion) {
       checkCompletion(call, completion.getTaskToken());
@@ -107,32 +107,36 @@ final class WinningBranchDispatchInvariant implements Invariant {
         history.size());
   }
 
-  /** Returns whether a branch that won during the call ends the task's attempt with this result. */
-  private boolean isRetryOfStoredResult(
-      CallRecord call, RespondActivityTaskCompletedRequest request) {
+  /**
+   * A branch that won at the answering site during the call ends the token's attempt with this
+   * result. The call itself or an earlier one has stored it. A by-ID token names no attempt.
+   */
+  private void checkResultIsStored(CallRecord call, RespondActivityTaskCompletedRequest request) {
     TaskToken token = PartitionRows.parseRow(TaskToken.parser(), request.getTaskToken());
     WorkflowTree tree = ledger.getTree(token.getWorkflowId());
     StoredTransition start = tree.findTransition(token.getStartTransitionId());
-    // A standby relays the call to the active site, whose acknowledgement claims the branch.
-    List<StoredTransition> tips =
-        Stream.of(call.site(), tree.getWinningTip().getOriginSite())
-            .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
-            .toList();
-    return start != null
-        && tips.stream()
-            .filter(tip -> tip.descendsFrom(start))
-            .flatMap(tip -> streamAttemptRecords(tip, start, token.getScheduledEventId()))
-            .map(
-                record ->
-                    StoredTransition.getRecordedEvent(record)
-                        .getActivityTaskCompletedEventAttributes())
-            .anyMatch(
-                completion ->
-                    completion.getScheduledEventId() == token.getScheduledEventId()
-                        && completion.getResult().equals(request.getResult()));
+    verify(
+        start == null
+            || relays.listAnsweringSites(call).stream()
+                .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
+                .filter(tip -> tip.descendsFrom(start))
+                .flatMap(tip -> streamAttemptRecords(tip, start, token.getScheduledEventId()))
+                .map(
+                    record ->
+                        StoredTransition.getRecordedEvent(record)
+                            .getActivityTaskCompletedEventAttributes())
+                .anyMatch(
+                    completion ->
+                        completion.getScheduledEventId() == token.getScheduledEventId()
+                            && completion.getResult().equals(request.getResult())),
+        "%s accepted a result that does not end the attempt of %s",
+        call.site(),
+        start);
   }
 
-  /** Returns the records from an attempt's start until another attempt or run begins. */
+  /**
+   * Returns the records from an attempt's start until it fails, or another attempt or run begins.
+   */
   private static Stream<TransitionRecord> streamAttemptRecords(
       StoredTransition tip, StoredTransition start, long scheduledEventId) {
     Predicate<TransitionRecord> startsAttempt =
@@ -142,10 +146,14 @@ final class WinningBranchDispatchInvariant implements Invariant {
         .flatMap(transition -> transition.getRecords().stream())
         .dropWhile(startsAttempt.negate())
         .skip(1)
-        .takeWhile(record -> !record.hasRunStarted() && !startsAttempt.test(record));
+        .takeWhile(
+            record ->
+                !record.hasRunStarted()
+                    && !startsAttempt.test(record)
+                    && record.getActivityAttemptFailed().getScheduledEventId() != scheduledEventId);
   }
 
-  /** An accepted completion extends the branch that started its task. A by-ID token has none. */
+  /** An accepted completion extends the branch that started its task. */
   private void checkCompletion(CallRecord call, ByteString tokenBytes) {
     TaskToken token = PartitionRows.parseRow(TaskToken.parser(), tokenBytes);
     WorkflowTree tree = ledger.getTree(token.getWorkflowId());

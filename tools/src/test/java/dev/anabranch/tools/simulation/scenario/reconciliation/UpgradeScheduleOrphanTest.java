@@ -15,7 +15,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A schedule starts a workflow under format version 1, and that start rolls back. */
 class UpgradeScheduleOrphanTest extends ScheduleFixture {
@@ -43,9 +42,6 @@ class UpgradeScheduleOrphanTest extends ScheduleFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing takes back the signals of an orphan of format version 1",
-      withExceptions = AssertionError.class)
   void signalOfATerminatedOrphanIsLate() {
     createSchedule(Duration.ofMinutes(1), SCHEDULE_OVERLAP_POLICY_SKIP);
 
