@@ -1,13 +1,10 @@
 package dev.anabranch.server.update;
 
-import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.collect.Iterables;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.StoredRows;
-import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
@@ -19,7 +16,6 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
@@ -88,41 +84,7 @@ final class UpdateHandlers {
     if (ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND) {
       return failedFuture(failure);
     }
-    Partition partition = call.getPartition();
-    return partition
-        .readWorkflow(call.getKey())
-        .thenCompose(
-            snapshot -> {
-              RunState run = snapshot.state().getRun();
-              if (!snapshot.state().hasRun()) {
-                return failedFuture(failure);
-              }
-              String inputId = Updates.getInputId(run, reference.getUpdateId());
-              String firstRunId = Runs.getFirstRunId(run);
-              Branch branch = snapshot.getBranch();
-              return partition
-                  .readRows(call.getKey(), rows -> rows.readInputOccurrences(inputId))
-                  .thenCompose(
-                      occurrences -> {
-                        InputOccurrence last =
-                            Iterables.getLast(
-                                Iterables.filter(
-                                    occurrences, each -> branch.contains(each.getTransitionId())),
-                                null);
-                        if (last == null && !occurrences.isEmpty()) {
-                          throw new ApiException(
-                              Code.UNAVAILABLE,
-                              "Update %s awaits its re-injection."
-                                  .formatted(reference.getUpdateId()));
-                        }
-                        return last != null && last.getDisposition() == INPUT_DISPOSITION_DELIVERED
-                            ? waiter.findUpdateOfChain(
-                                last.getTransitionId(),
-                                firstRunId,
-                                reference.getWorkflowExecution().getRunId())
-                            : failedFuture(failure);
-                      });
-            });
+    return new ReinjectedUpdateLookup(call, waiter, reference).findUpdate(failure);
   }
 
   static CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(

@@ -84,10 +84,12 @@ final class UpdateWaiter {
                 .readRun(call.getKey(), requestedRunId)
                 .thenApply(run -> Runs.getFirstRunId(run).equals(firstRunId));
     return isSameChain.thenCompose(
-        isSame ->
-            isSame
-                ? findOriginalRunId(originalId).thenCompose(this::findUpdate)
-                : findUpdate(requestedRunId));
+        isSame -> isSame ? findOriginalUpdate(originalId) : findUpdate(requestedRunId));
+  }
+
+  /** Waits for the update that the transition {@code originalId} took. */
+  CompletableFuture<UpdateWorkflowExecutionResponse> findOriginalUpdate(TransitionId originalId) {
+    return findOriginalRunId(originalId).thenCompose(this::findUpdate);
   }
 
   private CompletableFuture<String> findOriginalRunId(TransitionId originalId) {
