@@ -45,6 +45,8 @@ Workflow 2 goes wrong without any salvage too: if A was replicated and only B is
 knows of B. Only a wait before B prevents that. Multi-site durability is that wait, and it needs the one fact that the server lacks: which
 types are compensations. For all steps it would end the asynchronous replication that the design requires.
 
+Dispatching A again would not even help a workflow that follows the manual: the repeated reservation has the idempotency key of the released one.
+
 `SalvageTest` has both cases with one helper method. That of workflow 2 stays an expected failure.
 
 The argument does not cover one narrow variant: the signal is itself lost, and followed the compensation. Re-injection could hold it

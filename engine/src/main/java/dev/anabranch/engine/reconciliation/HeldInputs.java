@@ -16,9 +16,10 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.List;
 
 /**
- * Keeps a re-injected signal or cancellation behind the updates that preceded it, because a
- * workflow task delivers its updates after its events. The input stays pending until a worker has
- * accepted or rejected those updates, or until the chain would close without it.
+ * Keeps a re-injected input behind the updates that preceded it. A workflow task delivers its
+ * updates after its events, and its completion must hold the requests and results of all of them.
+ * The input stays pending until a worker has accepted or rejected those updates, or until the chain
+ * would close without it.
  */
 public final class HeldInputs {
   private HeldInputs() {}
@@ -30,7 +31,9 @@ public final class HeldInputs {
 
   /** Returns whether {@code input} stays pending while the chain is not closing. */
   public static boolean awaitsUpdates(WorkflowState state, WorkflowInput input) {
-    return hasUndecidedUpdate(state) && isSignalOrCancel(input.getEvent());
+    HistoryEvent event = input.getEvent();
+    return hasUndecidedUpdate(state)
+        && (isSignalOrCancel(event) || Updates.findRequest(event) != null);
   }
 
   /**

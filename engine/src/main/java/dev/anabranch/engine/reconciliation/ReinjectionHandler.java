@@ -150,6 +150,7 @@ public final class ReinjectionHandler {
    */
   public static void deliverLateSignal(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
+    boolean wasRunOpen = decision.hasOpenRun();
     if (!decision.hasRun()) {
       if (!input.getReceipt().hasStart()) {
         throw new ApiException(
@@ -161,12 +162,13 @@ public final class ReinjectionHandler {
     } else if (!decision.hasOpenRun()) {
       ResetHandler.reopenRun(decision, history, REOPEN_REASON);
     }
-    EventBuffer.deliverInput(decision, copyEvent(decision, input), copyReceipt(input));
+    appendSignal(decision, input, wasRunOpen);
   }
 
   private static boolean deliverSignal(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
-    if (!decision.hasOpenRun()) {
+    boolean wasRunOpen = decision.hasOpenRun();
+    if (!wasRunOpen) {
       if (startsChain(decision, input)) {
         StartHandler.beginChain(decision, input.getReceipt().getStart());
       } else if (requiresHistory(decision.getState(), input)) {
@@ -175,8 +177,19 @@ public final class ReinjectionHandler {
         return false;
       }
     }
-    EventBuffer.deliverInput(decision, copyEvent(decision, input), copyReceipt(input));
+    appendSignal(decision, input, wasRunOpen);
     return true;
+  }
+
+  /** A signal-with-start ends the start delay of an open run, unless it is that run's own start. */
+  private static void appendSignal(Decision decision, WorkflowInput signal, boolean wasRunOpen) {
+    EventBuffer.deliverInput(decision, copyEvent(decision, signal), copyReceipt(signal));
+    InputReceipt receipt = signal.getReceipt();
+    if (wasRunOpen
+        && receipt.hasStart()
+        && !StartHandler.isStartedBy(decision.getRun(), receipt.getStart().getRequestId())) {
+      WorkflowTaskScheduler.skipFirstTaskBackoff(decision);
+    }
   }
 
   private static boolean startsChain(Decision decision, WorkflowInput signal) {

@@ -23,6 +23,7 @@ import io.temporal.api.errordetails.v1.WorkflowNotReadyFailure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.update.v1.Request;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import java.util.List;
 
 /**
  * Admits updates. An admitted update is part of the state but not of the history, which it enters
@@ -144,6 +145,33 @@ public final class UpdateHandler {
   /** Records the re-injected updates of {@code closedRun} as refused: no run will receive them. */
   public static void refuseReinjectedUpdates(Decision decision, RunState closedRun) {
     closedRun.getUpdatesList().forEach(update -> refuseIfReinjected(decision, update));
+  }
+
+  /**
+   * Refuses the later half of the re-injected updates that the started task carries. Returns false
+   * if it carries fewer than two. Only a refused close or a reopening puts several into one task.
+   */
+  public static boolean tryHalveReinjectedUpdates(Decision decision) {
+    List<PendingUpdate> updates =
+        decision.getRun().getUpdatesList().stream()
+            .filter(update -> update.hasReinjection() && update.getDelivered())
+            .toList();
+    if (updates.size() < 2) {
+      return false;
+    }
+    for (PendingUpdate update : updates.subList(updates.size() / 2, updates.size())) {
+      decision.appendRecord(
+          TransitionRecord.newBuilder()
+              .setUpdateRejected(
+                  UpdateRejected.newBuilder()
+                      .setUpdateId(update.getUpdateId())
+                      .setFailure(
+                          Errors.createServerFailure(
+                              "The workflow task with this re-injected update exceeded the message size limit.",
+                              /* nonRetryable= */ true))));
+      refuseIfReinjected(decision, update);
+    }
+    return true;
   }
 
   /** The later record of an input supersedes the one of its admission. */

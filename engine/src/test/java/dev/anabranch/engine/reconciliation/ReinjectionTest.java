@@ -20,13 +20,16 @@ import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -280,6 +283,46 @@ class ReinjectionTest {
     assertThat(closesChain(winner, continueAsNew())).isFalse();
     assertThat(closesChain(winner, invalidTimer, completeRun("done"))).isFalse();
     assertThat(closesChain(winner)).isFalse();
+  }
+
+  @Test
+  void oversizedTaskOfAReopenedRunDropsUpdatesInsteadOfTheRun() {
+    TestBranch winner = loser.fork();
+    for (String updateId : List.of("first", "second")) {
+      loser.admitUpdate(updateId);
+      loser.completeTask(request -> request.addMessages(acceptUpdate(updateId)));
+    }
+    loser.signal("check out");
+    winner.completeTask(completeRun("done"));
+    winner.reinjectFrom(loser);
+    winner.startTask();
+    var failure =
+        RespondWorkflowTaskFailedRequest.newBuilder()
+            .setCause(WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_GRPC_MESSAGE_TOO_LARGE)
+            .build();
+
+    winner.execute(
+        decision -> WorkflowTaskHandler.handleFailure(decision, winner.getTaskToken(), failure));
+
+    assertThat(winner.startTask().response().getMessagesList()).hasSize(1);
+    assertThat(getLastUpdateDisposition(winner)).isEqualTo(INPUT_DISPOSITION_REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyASignalWithStartEndsTheStartDelay(boolean hasStart) {
+    TestBranch delayed = new TestBranch("shipment");
+    delayed.start(request -> request.getWorkflowStartDelayBuilder().setSeconds(3_600));
+    TestBranch winner = delayed.fork();
+    if (hasStart) {
+      delayed.signalWithStart("ship now");
+    } else {
+      delayed.signal("note");
+    }
+
+    winner.reinjectFrom(delayed);
+
+    assertThat(winner.getTasks()).hasSameSizeAs(delayed.getTasks()).hasSize(hasStart ? 1 : 0);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.anabranch.server.reconciliation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -39,6 +40,7 @@ import org.slf4j.event.Level;
 final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
   static final int PASS_COST = 4;
+  private static final int MAX_SCANNED_COUNT = 1024;
   private static final Duration REPAIR_RETRY_DELAY = Duration.ofSeconds(5);
 
   private final WorkflowStore store;
@@ -49,6 +51,12 @@ final class Reconciler {
   private final BacklogGauges gauges;
   private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
   private long flagWriteCount;
+
+  /**
+   * The workflows whose rows a pass has begun to read since their last flag. Their next pass ends
+   * at the first held input, so that a pass per update does not read all rows again.
+   */
+  private final Map<WorkflowKey, Boolean> scannedKeys = BoundedMap.createFifoMap(MAX_SCANNED_COUNT);
 
   private record RunningRebuild(Rebuild rebuild, CompletableFuture<Void> finished) {}
 
@@ -67,7 +75,7 @@ final class Reconciler {
     store.addStateListener((change, _) -> resumeAfterUpdates(change));
     store.setPendingInputDrainer(
         snapshot -> Reinjection.drainBeforeClose(store, pendingInputs, snapshot));
-    store.getWriteGate().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
+    store.getWriteGate().addWritableListener(_ -> rescanWorkflows());
     dirtyWorkflows.scanDirtyFlags();
   }
 
@@ -128,6 +136,11 @@ final class Reconciler {
     return flagWriteCount;
   }
 
+  private void rescanWorkflows() {
+    scannedKeys.clear();
+    dirtyWorkflows.scanDirtyFlags();
+  }
+
   private void resumeAfterUpdates(StateChange change) {
     if (change.cause() == StateChange.Cause.DECISION
         && HeldInputs.hasUndecidedUpdate(change.before())
@@ -144,6 +157,7 @@ final class Reconciler {
   }
 
   private CompletableFuture<Void> reconcileWorkflow(WorkflowKey key) {
+    boolean wasScanned = scannedKeys.put(key, true) != null;
     return store
         .getPacer()
         .acquirePermit(PASS_COST)
@@ -151,7 +165,13 @@ final class Reconciler {
         .thenCompose(
             tipId ->
                 Reinjection.drainInputs(
-                    store, pendingInputs, key, tipId, this::salvageAndClearDirtyFlag))
+                    store, pendingInputs, key, tipId, wasScanned, this::salvageAndClearDirtyFlag))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                scannedKeys.remove(key);
+              }
+            })
         .thenRun(gauges::scheduleRecount);
   }
 
@@ -263,6 +283,7 @@ final class Reconciler {
   /** Queues no pass. */
   void writeDirtyFlag(WorkflowEntry entry) {
     store.getHeads().setDirtyFlag(entry);
+    scannedKeys.remove(entry.getKey());
     flagWriteCount++;
     gauges.scheduleRecount();
   }
@@ -270,6 +291,7 @@ final class Reconciler {
   private void deleteDirtyFlag(WorkflowEntry entry) {
     if (entry.getHead().getReconciling()) {
       store.getHeads().clearDirtyFlag(entry);
+      scannedKeys.remove(entry.getKey());
       pendingInputs.evictWorkflow(entry.getKey());
     }
   }

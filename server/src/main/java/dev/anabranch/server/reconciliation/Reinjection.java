@@ -53,6 +53,7 @@ final class Reinjection {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private BiPredicate<WorkflowState, WorkflowInput> staysPending = HeldInputs::awaitsUpdates;
   private boolean precedesClose;
+  private boolean wasScanned;
   private boolean hasDeliveredInput;
   private boolean hasFoundTermination;
   private @Nullable RunHistory history;
@@ -81,14 +82,20 @@ final class Reinjection {
     this.endAction = endAction;
   }
 
-  /** Call it after {@code tipId} has committed, and with a permit for the first page. */
+  /**
+   * Call it after {@code tipId} has committed, and with a permit for the first page.
+   *
+   * @param wasScanned whether an earlier pass has read all rows, and found no termination
+   */
   static CompletableFuture<Void> drainInputs(
       WorkflowStore store,
       PendingInputs pendingInputs,
       WorkflowKey key,
       TransitionId tipId,
+      boolean wasScanned,
       EndAction endAction) {
     Reinjection reinjection = new Reinjection(store, pendingInputs, key, tipId, endAction);
+    reinjection.wasScanned = wasScanned;
     reinjection.processNextPage(completedFuture(null));
     return reinjection.result;
   }
@@ -218,7 +225,10 @@ final class Reinjection {
         return decision.thenApply(this::prepareRepetition);
       }
     }
-    if (page.isLast() || (precedesClose && (hasDeliveredInput || hasRemainingRows))) {
+    boolean isHeld = hasRemainingRows && HeldInputs.hasUndecidedUpdate(entry.getState());
+    if (page.isLast()
+        || (wasScanned && isHeld)
+        || (precedesClose && (hasDeliveredInput || hasRemainingRows))) {
       return decision.thenCombine(
           endAction.finishPass(entry, lookup, !hasRemainingRows), (_, _) -> false);
     }

@@ -7,15 +7,19 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Commands;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.update.v1.UpdateRef;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -23,6 +27,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the winner does while inputs of a losing branch wait for an update, or for their tail. */
 class HeldInputScenarioTest extends PaymentFixture {
@@ -210,8 +216,66 @@ class HeldInputScenarioTest extends PaymentFixture {
     assertThat(listInputsAndResults(central)).endsWith(UPDATE, SIGNAL);
   }
 
+  @Test
+  void eachUpdateGetsATaskOfItsOwn() {
+    for (int index = 0; index < 150; index++) {
+      runUpdate();
+    }
+    forkAndHeal();
+
+    for (int index = 0; index < 150; index++) {
+      PollWorkflowTaskQueueResponse task = pollWorkflowTask(central);
+      assertThat(task.getMessagesList()).hasSize(1);
+      completeTask(central, task);
+    }
+
+    finishScenario();
+    assertThat(getEvents(central, UPDATE)).hasSize(150);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reopening", "reset", "retried start"})
+  void waitFindsAnUpdateThatAnotherRunHasTaken(String cause) {
+    var start = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    if (cause.equals("retried start")) {
+      east.getClient().terminateWorkflow(WORKFLOW_ID);
+      east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    }
+    UpdateRef reference = runUpdate();
+    sendSignal(east, "note");
+    forkAtCentral();
+    if (cause.equals("reset")) {
+      var execution = RequestFactory.createExecution(WORKFLOW_ID, "");
+      central
+          .getClient()
+          .call(
+              WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+              scenario.getRequests().createReset(execution, 4));
+    } else {
+      completeWorkflow(central, WORKFLOW_ID);
+    }
+    if (cause.equals("retried start")) {
+      central.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    }
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(10));
+    completeTask(central, pollWorkflowTask(central));
+
+    var response =
+        central
+            .getClient()
+            .callOnce(
+                WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod(),
+                PollWorkflowExecutionUpdateRequest.newBuilder()
+                    .setNamespace(Scenario.NAMESPACE)
+                    .setUpdateRef(reference)
+                    .build());
+
+    assertThat(response.getOutcome().hasSuccess()).isTrue();
+  }
+
   /** Sends an update to east, and accepts it in a task with {@code commands}. */
-  private void runUpdate(Command... commands) {
+  private UpdateRef runUpdate(Command... commands) {
     var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "ship").toBuilder();
     request
         .getWaitPolicyBuilder()
@@ -228,7 +292,7 @@ class HeldInputScenarioTest extends PaymentFixture {
     scenario.runFor(Duration.ofMillis(100));
     completeTask(east, pollWorkflowTask(east), commands);
     scenario.waitUntil("the acceptance", update::isDone);
-    update.join();
+    return update.join().getUpdateRef();
   }
 
   private void forkAtCentral() {
