@@ -7,9 +7,11 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.frontend.WorkflowRouter.Description;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.LeaderCall;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
@@ -71,7 +73,13 @@ public final class BatchCalls {
     api.register(
         WorkflowServiceGrpc.getDescribeBatchOperationMethod(),
         (request, context) ->
-            routeCall(DESCRIBE, request.getNamespace(), request.getJobId(), request, context));
+            router
+                .readDescription(
+                    DESCRIBE,
+                    resolveBatch(request.getNamespace(), request.getJobId()),
+                    request,
+                    context)
+                .thenApply(Description::response));
     api.register(
         WorkflowServiceGrpc.getListBatchOperationsMethod(), (request, _) -> listBatches(request));
   }
@@ -136,11 +144,11 @@ public final class BatchCalls {
 
   private <Q extends Message, R extends Message> CompletableFuture<R> routeCall(
       WorkflowMethod<Q, R> method, String namespace, String jobId, Q request, CallContext context) {
+    return router.callWorkflow(method, resolveBatch(namespace, jobId), request, context);
+  }
+
+  private WorkflowKey resolveBatch(String namespace, String jobId) {
     WorkflowLimits.DEFAULTS.checkRequiredId("JobId", jobId);
-    return router.callWorkflow(
-        method,
-        router.resolveWorkflow(namespace, JobType.BATCH.getWorkflowId(jobId)),
-        request,
-        context);
+    return router.resolveWorkflow(namespace, JobType.BATCH.getWorkflowId(jobId));
   }
 }

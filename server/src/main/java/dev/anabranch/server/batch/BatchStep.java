@@ -189,7 +189,8 @@ public final class BatchStep implements JobStep {
       }
     }
     if (page.isLast() && next.getPendingTargetsCount() == 0) {
-      next.setState(BATCH_OPERATION_STATE_COMPLETED);
+      // The initial count included runs that started later, or that stopped matching.
+      next.setState(BATCH_OPERATION_STATE_COMPLETED).clearTotalCount();
     }
     return next.setTotalCount(Math.max(next.getTotalCount(), getProcessedCount(next)))
         .setPageToken(page.nextPageToken())

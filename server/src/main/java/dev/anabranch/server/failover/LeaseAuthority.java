@@ -75,6 +75,11 @@ final class LeaseAuthority implements NamespaceAuthority {
   }
 
   @Override
+  public boolean hasLease() {
+    return getRemainingLeaseNanos() > 0;
+  }
+
+  @Override
   public boolean isSiteRegistered() {
     return siteRegistered;
   }

@@ -33,6 +33,11 @@ final class SiteSelector {
     return authority.getAuthority(namespaceId) instanceof Authority.Active;
   }
 
+  /** Returns whether this site is not active and reaches no majority of the sites. */
+  boolean isInMinority(String namespaceId) {
+    return !authority.hasLease() && !holdsLease(namespaceId);
+  }
+
   boolean isActiveSite(String namespaceId, String site) {
     NamespaceRecord namespace = directory.findById(namespaceId);
     return namespace != null && namespace.getActiveSite().equals(site);

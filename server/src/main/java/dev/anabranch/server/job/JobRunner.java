@@ -1,6 +1,5 @@
 package dev.anabranch.server.job;
 
-import com.google.common.primitives.Longs;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
@@ -9,7 +8,6 @@ import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.store.PartitionTable;
@@ -37,7 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class JobRunner implements GroupLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobRunner.class);
   private static final int MAX_RUNNING_STEP_COUNT = 8;
-  private static final long OVERDUE_TIME_MILLIS = 1;
 
   /** The delay after a step that failed or left the wake time unchanged. */
   private static final long POLL_INTERVAL_MILLIS = 1_000;
@@ -49,7 +46,7 @@ public final class JobRunner implements GroupLeader {
   private final EventLoop loop;
   private final NodeClock clock;
   private final Function<JobType, JobStep> steps;
-  private final Map<WorkflowKey, Long> wakeTimesByJob = new TreeMap<>();
+  private final Map<WorkflowKey, WakeTime> wakeTimesByJob = new TreeMap<>();
   private final Map<WorkflowKey, QueuedStep> queuedStepsByJob = new TreeMap<>();
   private final NavigableSet<QueuedStep> queue =
       new TreeSet<>(
@@ -80,13 +77,13 @@ public final class JobRunner implements GroupLeader {
     // The session's loop drops the timer, and a running step fails with the session.
   }
 
-  private static Map<WorkflowKey, Long> readWakeTimes(KeyValueReader reader) {
-    Map<WorkflowKey, Long> wakeTimes = new TreeMap<>();
+  private static Map<WorkflowKey, WakeTime> readWakeTimes(KeyValueReader reader) {
+    Map<WorkflowKey, WakeTime> wakeTimes = new TreeMap<>();
     reader.scan(
         PartitionTable.JOB.startKey().build(),
         PartitionTable.JOB.startKey().buildPrefixEnd(),
         (key, value) -> {
-          wakeTimes.put(WorkflowKey.parseKey(key), Longs.fromByteArray(value));
+          wakeTimes.put(WorkflowKey.parseKey(key), WakeTime.parseRow(value));
           return true;
         });
     return wakeTimes;
@@ -97,27 +94,16 @@ public final class JobRunner implements GroupLeader {
     if (JobType.findByWorkflowId(key.workflowId()) == null) {
       return;
     }
-    long wakeTimeMillis = getWakeTimeMillis(change.after());
+    WakeTime wakeTime = WakeTime.findInState(change.after());
     byte[] rowKey = PartitionTable.JOB.startKey(key).build();
-    if (wakeTimeMillis == 0) {
+    if (wakeTime == null) {
       writer.delete(rowKey);
       wakeTimesByJob.remove(key);
     } else {
-      writer.put(rowKey, Longs.toByteArray(wakeTimeMillis));
-      wakeTimesByJob.put(key, wakeTimeMillis);
+      writer.put(rowKey, wakeTime.encodeRow());
+      wakeTimesByJob.put(key, wakeTime);
     }
     queueStep(key, 0);
-  }
-
-  private static long getWakeTimeMillis(WorkflowState state) {
-    Job job = Job.findInOpenRun(state.getRun());
-    if (job == null) {
-      return 0;
-    }
-    // A step adopts or terminates the workflows that a losing branch has started.
-    return state.getOrphanedChildrenCount() > 0
-        ? OVERDUE_TIME_MILLIS
-        : job.progress().getWakeTimeMillis();
   }
 
   private void queueNamespace(String namespaceId) {
@@ -132,8 +118,12 @@ public final class JobRunner implements GroupLeader {
     if (previous != null) {
       queue.remove(previous);
     }
-    Long wakeTimeMillis = wakeTimesByJob.get(key);
-    if (wakeTimeMillis != null && !runningJobs.contains(key)) {
+    WakeTime wakeTime = wakeTimesByJob.get(key);
+    if (wakeTime != null && !runningJobs.contains(key)) {
+      long wakeTimeMillis =
+          wakeTime.isPolling()
+              ? Math.min(wakeTime.millis(), clock.getWallClockMillis() + POLL_INTERVAL_MILLIS)
+              : wakeTime.millis();
       QueuedStep step = new QueuedStep(Math.max(wakeTimeMillis, minMillis), key);
       queuedStepsByJob.put(key, step);
       queue.add(step);
@@ -171,16 +161,22 @@ public final class JobRunner implements GroupLeader {
 
   private void startStep(WorkflowKey key) {
     runningJobs.add(key);
-    Long wakeTimeMillis = wakeTimesByJob.get(key);
+    WakeTime wakeTime = wakeTimesByJob.get(key);
+    boolean isDue = wakeTime == null || wakeTime.millis() <= clock.getWallClockMillis();
     JobStep step = steps.apply(Objects.requireNonNull(JobType.findByWorkflowId(key.workflowId())));
     Futures.handleOutcome(
-        Futures.callOnLoop(loop, () -> step.runStep(partition, key).thenApply(_ -> true)),
+        Futures.callOnLoop(
+            loop,
+            () ->
+                (isDue ? step.runStep(partition, key) : step.pollJob(partition, key))
+                    .thenApply(_ -> true)),
         loop,
-        (_, failure) -> finishStep(key, wakeTimeMillis, failure));
+        (_, failure) -> finishStep(key, isDue ? wakeTime : null, failure));
   }
 
+  /** {@code dueWakeTime} is null after a poll, which must not delay the step that follows it. */
   private void finishStep(
-      WorkflowKey key, @Nullable Long previousWakeTimeMillis, @Nullable Throwable failure) {
+      WorkflowKey key, @Nullable WakeTime dueWakeTime, @Nullable Throwable failure) {
     runningJobs.remove(key);
     if (failure != null && failure.getCause() instanceof ApiException error) {
       LOGGER.debug("A step of job {} failed: {}", key, error.getMessage());
@@ -189,7 +185,7 @@ public final class JobRunner implements GroupLeader {
       LOGGER.error("Unexpected failure in a step of job {}", key, failure);
     }
     boolean madeProgress =
-        failure == null && !Objects.equals(previousWakeTimeMillis, wakeTimesByJob.get(key));
+        dueWakeTime == null || (failure == null && !dueWakeTime.equals(wakeTimesByJob.get(key)));
     queueStep(key, madeProgress ? 0 : clock.getWallClockMillis() + POLL_INTERVAL_MILLIS);
   }
 

@@ -14,4 +14,9 @@ public interface JobStep {
    * therefore be idempotent, and must follow a transition of the job at the current version (R4).
    */
   CompletableFuture<?> runStep(Partition partition, WorkflowKey key);
+
+  /** Runs a step before the job's wake time if a workflow that the job watches has closed. */
+  default CompletableFuture<?> pollJob(Partition partition, WorkflowKey key) {
+    return CompletableFuture.completedFuture(false);
+  }
 }

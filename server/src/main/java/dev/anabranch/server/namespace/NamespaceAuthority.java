@@ -13,6 +13,9 @@ public interface NamespaceAuthority {
   /** Reads the monotonic clock on each call, so the result must not be cached. */
   Authority getAuthority(String namespaceId);
 
+  /** Returns whether this node holds its site's lease, which a standby has too. */
+  boolean hasLease();
+
   /**
    * Returns whether the directory names this site's incarnation. If so, a namespace record that is
    * read afterwards shows whether the site has started with empty disks or from a backup.

@@ -65,9 +65,7 @@ final class CloseConfirmations {
   /** Completes with false if a step must check {@code closed} again before it relies on it. */
   CompletableFuture<Boolean> checkClose(String namespaceId, ClosedWorkflow closed) {
     // A node of an earlier release does not have the method.
-    if (!isEnabled
-        || closed.isMissing()
-        || directory.getFormatVersion() < FormatVersions.VERSION_3) {
+    if (!isEnabled || directory.getFormatVersion() < FormatVersions.VERSION_3) {
       return CompletableFuture.completedFuture(true);
     }
     WorkflowKey key = new WorkflowKey(namespaceId, closed.execution().getWorkflowId());
@@ -81,6 +79,7 @@ final class CloseConfirmations {
     RunState run = decision.getRun();
     // The start of a later chain follows the close, and its tip can be unconfirmed at all times.
     if (!gate.hasConfirmationQuorum(namespaceId)
+        || !decision.getParentState().hasTipId()
         || gate.isConfirmed(namespaceId, decision.getParentState().getTipId())
         || (Runs.isOpen(run) && gate.isConfirmed(namespaceId, run.getFirstTransitionId()))) {
       return true;

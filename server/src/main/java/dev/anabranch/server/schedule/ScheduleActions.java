@@ -78,6 +78,26 @@ final class ScheduleActions {
     starts.forEach(action -> commitToStart(schedule, action));
   }
 
+  /**
+   * Call it once a close is confirmed. A time that only this wait has buffered keeps the catch-up
+   * window.
+   */
+  static void dropExpiredActions(ScheduleEditor schedule, long nowMillis) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    List<ScheduledAction> remaining =
+        progress.getBufferedActionsList().stream()
+            .filter(
+                action ->
+                    action.getOverlapPolicy() != ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP
+                        || !action.getManualRequestId().isEmpty()
+                        || schedule.isInCatchUpWindow(action.getDueTimeMillis(), nowMillis))
+            .toList();
+    long missedCount = progress.getBufferedActionsCount() - remaining.size();
+    ScheduleInfo.Builder info = progress.getInfoBuilder();
+    info.setMissedCatchupWindow(info.getMissedCatchupWindow() + missedCount);
+    progress.clearBufferedActions().addAllBufferedActions(remaining);
+  }
+
   /** Records the outcome of a starting action. {@code start} is null if it was refused. */
   static void recordStart(
       ScheduleEditor schedule,
@@ -110,7 +130,9 @@ final class ScheduleActions {
     }
     schedule.getActionLimit().countAction(action);
     addResult(schedule, action, closed.execution(), closed.status(), decision.getTimeMillis());
-    pauseOnFailure(decision, schedule, closed);
+    if (action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
+      pauseOnFailure(decision, schedule, closed);
+    }
   }
 
   private static void addResult(
@@ -143,7 +165,10 @@ final class ScheduleActions {
         .setActionCount(info.getActionCount() - 1)
         .clearRecentActions()
         .addAllRecentActions(otherResults);
-    progress.addStartingActions(progress.getRunningAction()).clearRunningAction();
+    progress
+        .addStartingActions(
+            progress.getRunningAction().toBuilder().setWorkflowId(execution.getWorkflowId()))
+        .clearRunningAction();
   }
 
   /** Records that the running workflow has closed. Returns false if that is recorded already. */

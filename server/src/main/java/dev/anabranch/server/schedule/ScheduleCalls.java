@@ -12,11 +12,13 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.frontend.WorkflowRouter.Description;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
 import dev.anabranch.server.workflow.WorkflowMethod;
@@ -71,6 +73,7 @@ public final class ScheduleCalls {
   private final ServerCalls calls;
   private final NodeClock clock;
   private final CloseConfirmations confirmations;
+  private final FallbackTokens fallbackTokens;
 
   /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
   public ScheduleCalls(
@@ -83,13 +86,14 @@ public final class ScheduleCalls {
     this.router = workflowApi.getRouter();
     this.calls = calls;
     this.clock = clock;
+    this.fallbackTokens = new FallbackTokens(clock);
     this.confirmations = new CloseConfirmations(directory, workflowApi, calls, confirmsCloses);
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
     endpoint.register(CREATE, ScheduleHandlers::createSchedule);
     endpoint.register(UPDATE, ScheduleHandlers::updateSchedule);
     endpoint.register(PATCH, ScheduleHandlers::patchSchedule);
     endpoint.register(DELETE, ScheduleHandlers::deleteSchedule);
-    endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock)::describeSchedule);
+    endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock, directory)::describeSchedule);
     endpoint.register(LIST_TIMES, ScheduleHandlers::listMatchingTimes);
     endpoint.registerScheduleCheck(ScheduledRunCheck::readMode);
   }
@@ -106,10 +110,7 @@ public final class ScheduleCalls {
         WorkflowServiceGrpc.getDeleteScheduleMethod(),
         (request, context) ->
             routeCall(DELETE, request.getNamespace(), request.getScheduleId(), request, context));
-    api.register(
-        WorkflowServiceGrpc.getDescribeScheduleMethod(),
-        (request, context) ->
-            routeCall(DESCRIBE, request.getNamespace(), request.getScheduleId(), request, context));
+    api.register(WorkflowServiceGrpc.getDescribeScheduleMethod(), this::describeSchedule);
     api.register(WorkflowServiceGrpc.getListScheduleMatchingTimesMethod(), this::listMatchingTimes);
     api.register(
         WorkflowServiceGrpc.getListSchedulesMethod(), (request, _) -> listSchedules(request));
@@ -139,8 +140,33 @@ public final class ScheduleCalls {
     if (request.hasSearchAttributes()) {
       validated.setSearchAttributes(validateAttributes(namespace, request.getSearchAttributes()));
     }
-    return routeCall(
-        UPDATE, request.getNamespace(), request.getScheduleId(), validated.build(), context);
+    WorkflowKey key = resolveSchedule(request.getNamespace(), request.getScheduleId());
+    if (request.getConflictToken().isEmpty()) {
+      validated.setConflictToken(fallbackTokens.getToken(key));
+    }
+    return router
+        .callWorkflow(UPDATE, key, validated.build(), context)
+        .thenApply(
+            response -> {
+              fallbackTokens.removeToken(key);
+              return response;
+            });
+  }
+
+  private CompletableFuture<DescribeScheduleResponse> describeSchedule(
+      DescribeScheduleRequest request, CallContext context) {
+    WorkflowKey key = resolveSchedule(request.getNamespace(), request.getScheduleId());
+    return router
+        .readDescription(DESCRIBE, key, request, context)
+        .thenApply(
+            description -> {
+              if (description.isFallback()) {
+                fallbackTokens.putToken(key, description.response().getConflictToken());
+              } else {
+                fallbackTokens.removeToken(key);
+              }
+              return description.response();
+            });
   }
 
   private CompletableFuture<PatchScheduleResponse> patchSchedule(
@@ -157,7 +183,10 @@ public final class ScheduleCalls {
         || !Timestamps.isValid(request.getEndTime())) {
       throw Errors.createInvalidArgument("StartTime and EndTime must be valid times.");
     }
-    return routeCall(LIST_TIMES, request.getNamespace(), request.getScheduleId(), request, context);
+    WorkflowKey key = resolveSchedule(request.getNamespace(), request.getScheduleId());
+    return router
+        .readDescription(LIST_TIMES, key, request, context)
+        .thenApply(Description::response);
   }
 
   private CompletableFuture<ListSchedulesResponse> listSchedules(ListSchedulesRequest request) {
@@ -214,11 +243,11 @@ public final class ScheduleCalls {
       String scheduleId,
       Q request,
       CallContext context) {
+    return router.callWorkflow(method, resolveSchedule(namespace, scheduleId), request, context);
+  }
+
+  private WorkflowKey resolveSchedule(String namespace, String scheduleId) {
     WorkflowLimits.DEFAULTS.checkRequiredId("ScheduleId", scheduleId);
-    return router.callWorkflow(
-        method,
-        router.resolveWorkflow(namespace, JobType.SCHEDULE.getWorkflowId(scheduleId)),
-        request,
-        context);
+    return router.resolveWorkflow(namespace, JobType.SCHEDULE.getWorkflowId(scheduleId));
   }
 }

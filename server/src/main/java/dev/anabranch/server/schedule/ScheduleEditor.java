@@ -98,6 +98,11 @@ final class ScheduleEditor {
     return !isPaused() && getActionLimit().hasRemainingAction();
   }
 
+  boolean isInCatchUpWindow(long dueMillis, long nowMillis) {
+    return nowMillis - dueMillis
+        <= Times.toMillis(definition.getSchedule().getPolicies().getCatchupWindow());
+  }
+
   /** Returns whether {@code requestId} is one of the last updates and patches. */
   boolean hasRequest(String requestId) {
     return progress.getRecentRequestIdsList().contains(requestId);
@@ -203,7 +208,6 @@ final class ScheduleEditor {
   }
 
   private void bufferRegularActions(SpecTimes times, long nowMillis) {
-    long catchUpMillis = Times.toMillis(definition.getSchedule().getPolicies().getCatchupWindow());
     for (int count = 0; count < MAX_TIMES_PER_CALL && !times.isOverBudget(); count++) {
       long nominalMillis = times.getNextTime(progress.getProcessedThroughMillis());
       long dueMillis = times.addJitter(nominalMillis);
@@ -214,7 +218,7 @@ final class ScheduleEditor {
       if (!getActionLimit().tryReserveAction(dueMillis)) {
         continue;
       }
-      if (nowMillis - dueMillis > catchUpMillis) {
+      if (!isInCatchUpWindow(dueMillis, nowMillis)) {
         progress
             .getInfoBuilder()
             .setMissedCatchupWindow(progress.getInfo().getMissedCatchupWindow() + 1);

@@ -98,7 +98,9 @@ public final class ScheduleEdits {
   private boolean applyEdit() {
     Job lastJob = Job.findInRun(decision.getRun());
     boolean isLatestUpdate =
-        lastJob == null || isLatest(lastJob.progress().getSchedule().getUpdateOriginId());
+        lastJob == null
+            ? !precedesDeletedRun()
+            : isLatest(lastJob.progress().getSchedule().getUpdateOriginId());
     if (edit.hasCreate()) {
       return !decision.hasOpenRun() && isLatestUpdate && createSchedule(edit.getCreate(), lastJob);
     }
@@ -111,7 +113,10 @@ public final class ScheduleEdits {
     }
     ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision);
     return switch (edit.getRequestCase()) {
-      case UPDATE -> isLatestUpdate && updateSchedule(schedule, edit.getUpdate());
+      case UPDATE ->
+          isLatestUpdate
+              ? updateSchedule(schedule, edit.getUpdate())
+              : applyPausedState(schedule, edit.getUpdate().getSchedule().getState());
       case PATCH -> patchSchedule(schedule, edit.getPatch());
       case DELETE -> isLatestUpdate && deleteSchedule(schedule);
       case CREATE, REQUEST_NOT_SET -> false;
@@ -167,6 +172,7 @@ public final class ScheduleEdits {
       state.setPaused(stored.getPaused());
     } else {
       progress.setPauseOriginId(originId);
+      recordUnpauseTime(schedule, state.getPaused());
     }
     if (edit.getKeepsActionLimit()) {
       state
@@ -190,6 +196,30 @@ public final class ScheduleEdits {
     }
     schedule.saveSchedule(decision);
     return true;
+  }
+
+  /** Applies the change of the paused state in an update whose definition is superseded. */
+  private boolean applyPausedState(ScheduleEditor schedule, ScheduleState state) {
+    if (edit.getKeepsPaused() || !isLatest(schedule.getProgress().getPauseOriginId())) {
+      return false;
+    }
+    schedule.bufferDueActions(decision.getTimeMillis());
+    schedule.setPaused(state.getPaused(), state.getNotes(), originId);
+    recordUnpauseTime(schedule, state.getPaused());
+    schedule.saveSchedule(decision);
+    return true;
+  }
+
+  private void recordUnpauseTime(ScheduleEditor schedule, boolean pauses) {
+    if (!pauses && isReinjected()) {
+      schedule.getProgress().setReinjectedUnpauseTimeMillis(edit.getTimeMillis());
+    }
+  }
+
+  /** Returns whether a later failover version stored a schedule that retention has removed. */
+  private boolean precedesDeletedRun() {
+    return originId.getFailoverVersion()
+        < decision.getState().getDeletedRun().getOrigin().getRootVersion();
   }
 
   private static String getWorkflowIdPrefix(ScheduleOrBuilder schedule) {
@@ -216,9 +246,7 @@ public final class ScheduleEdits {
     String notes = pauses ? patch.getPause() : patch.getUnpause();
     if (!notes.isEmpty() && isLatest(schedule.getProgress().getPauseOriginId())) {
       schedule.setPaused(pauses, notes, originId);
-      if (!pauses && isReinjected()) {
-        schedule.getProgress().setReinjectedUnpauseTimeMillis(edit.getTimeMillis());
-      }
+      recordUnpauseTime(schedule, pauses);
     }
     schedule.saveSchedule(decision);
     return hasActions || notes.isEmpty() || schedule.isPaused() == pauses;

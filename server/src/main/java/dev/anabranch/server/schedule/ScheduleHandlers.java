@@ -11,6 +11,7 @@ import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.errordetails.v1.WorkflowExecutionAlreadyStartedFailure;
@@ -30,7 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The schedule calls at the leader of the schedule's partition. Requests arrive validated. */
-record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
+record ScheduleHandlers(ServerCalls calls, NodeClock clock, NamespaceDirectory directory) {
   static CompletableFuture<CreateScheduleResponse> createSchedule(
       LeaderCall call, CreateScheduleRequest request) {
     return call.updateWorkflow(
@@ -48,7 +49,9 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
           }
           return CreateScheduleResponse.newBuilder()
               .setConflictToken(
-                  ScheduleViews.getConflictToken(ScheduleEditor.loadSchedule(decision.getRun())))
+                  ScheduleViews.getConflictToken(
+                      ScheduleEditor.loadSchedule(decision.getRun()),
+                      decision.getContext().formatVersion()))
               .build();
         });
   }
@@ -61,7 +64,11 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
           ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
           if (!isRetriedEdit(update, schedule, request.getRequestId())) {
             if (!request.getConflictToken().isEmpty()
-                && !request.getConflictToken().equals(ScheduleViews.getConflictToken(schedule))) {
+                && !request
+                    .getConflictToken()
+                    .equals(
+                        ScheduleViews.getConflictToken(
+                            schedule, update.getDecision().getContext().formatVersion()))) {
               throw new ApiException(
                   Code.FAILED_PRECONDITION,
                   "The schedule has changed since the conflict token was read.");
@@ -116,7 +123,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
                         closed -> {
                           closed.ifPresent(run -> ScheduleActions.recordClose(schedule, run));
                           return ScheduleViews.describeSchedule(
-                              schedule, clock.getWallClockMillis());
+                              schedule, clock.getWallClockMillis(), directory.getFormatVersion());
                         },
                         call.getPartition().getSession().getLoop()));
   }

@@ -34,13 +34,18 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
   /** Starts the running workflow again if it was not found and no second site has stored it. */
   void repeatStrandedStart(ClosedWorkflow closed, WorkflowState stateBeforeLookup) {
     ScheduleProgress.Builder progress = schedule.getProgress();
-    String requestId = schedule.getStartRequestId(progress.getRunningAction());
     if (closed.isMissing()
         && !progress.getRunningAction().getWasClosedAtStart()
         && progress.getInfo().getRunningWorkflowsList().contains(closed.execution())
-        && ChildModes.findUnconfirmedCommand(stateBeforeLookup, requestId) != null) {
+        && hasUnconfirmedStart(schedule, stateBeforeLookup)) {
       ScheduleActions.revertStart(schedule, closed.execution());
     }
+  }
+
+  /** Returns whether no second site is known to have stored the running workflow. */
+  static boolean hasUnconfirmedStart(ScheduleEditor schedule, WorkflowState state) {
+    String requestId = schedule.getStartRequestId(schedule.getProgress().getRunningAction());
+    return ChildModes.findUnconfirmedCommand(state, requestId) != null;
   }
 
   /**

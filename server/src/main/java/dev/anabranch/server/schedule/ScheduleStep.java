@@ -54,6 +54,23 @@ final class ScheduleStep implements JobStep {
                 runActions(partition, key, new ScheduledWorkflows(calls, namespace, planned)));
   }
 
+  /** Stores the outcome while its run exists. A missing run can be stranded, and still arrive. */
+  @Override
+  public CompletableFuture<?> pollJob(Partition partition, WorkflowKey key) {
+    String namespace = calls.getNamespaceName(key.namespaceId());
+    return partition
+        .readWorkflow(key)
+        .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()))
+        .thenCompose(
+            schedule -> new ScheduledWorkflows(calls, namespace, schedule).findClosedWorkflow())
+        .thenComposeAsync(
+            closed ->
+                closed.isEmpty() || closed.get().isMissing()
+                    ? CompletableFuture.completedFuture(false)
+                    : runStep(partition, key).thenApply(_ -> true),
+            partition.getSession().getLoop());
+  }
+
   private CompletableFuture<ScheduleEditor> commitPlan(
       Partition partition, WorkflowKey key, String namespace, WorkflowState state) {
     ScheduleEditor stored = ScheduleEditor.loadSchedule(state.getRun());
@@ -67,7 +84,8 @@ final class ScheduleStep implements JobStep {
         OrphanStates.readStates(partition, key, state, workflows);
     return workflows
         .findClosedWorkflow()
-        .thenCompose(closed -> checkClose(key, closed))
+        .thenCompose(
+            closed -> checkClose(key, closed, ScheduleRollbacks.hasUnconfirmedStart(stored, state)))
         .thenCompose(
             close ->
                 orphans.thenCombine(
@@ -86,15 +104,15 @@ final class ScheduleStep implements JobStep {
             partition.getSession().getLoop());
   }
 
+  /** A deletion is a close, unless the workflow would roll back with it. */
   private CompletableFuture<Optional<Close>> checkClose(
-      WorkflowKey key, Optional<ClosedWorkflow> closed) {
-    return closed
-        .map(
-            workflow ->
-                confirmations
-                    .checkClose(key.namespaceId(), workflow)
-                    .thenApply(isFinal -> Optional.of(new Close(workflow, isFinal))))
-        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+      WorkflowKey key, Optional<ClosedWorkflow> closed, boolean hasUnconfirmedStart) {
+    if (closed.isEmpty() || (closed.get().isMissing() && hasUnconfirmedStart)) {
+      return CompletableFuture.completedFuture(closed.map(missing -> new Close(missing, true)));
+    }
+    return confirmations
+        .checkClose(key.namespaceId(), closed.get())
+        .thenApply(isFinal -> Optional.of(new Close(closed.get(), isFinal)));
   }
 
   /** A workflow that can run a multi-site step starts only from a plan that cannot lose (R9). */
@@ -119,6 +137,7 @@ final class ScheduleStep implements JobStep {
       rollbacks.repeatStrandedStart(closed, lookup.state());
       if (ScheduleActions.recordClose(schedule, closed)) {
         ScheduleActions.pauseOnFailure(decision, schedule, closed);
+        ScheduleActions.dropExpiredActions(schedule, decision.getTimeMillis());
       }
     }
     if (lookup.failoverVersion() == decision.getFailoverVersion()) {

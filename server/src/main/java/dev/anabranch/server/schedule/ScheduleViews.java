@@ -4,6 +4,8 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.ScheduleDefinition;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.ScheduleInfo;
@@ -21,11 +23,27 @@ final class ScheduleViews {
 
   private ScheduleViews() {}
 
-  static ByteString getConflictToken(ScheduleEditor schedule) {
-    return ByteString.copyFrom(Longs.toByteArray(schedule.getDefinition().getRevision()));
+  /**
+   * Two branches, and two schedules with one ID, can reach the same revision by different edits. An
+   * earlier release accepts only the revision.
+   */
+  static ByteString getConflictToken(ScheduleEditor schedule, int formatVersion) {
+    ScheduleDefinition.Builder definition = schedule.getDefinition();
+    if (formatVersion < FormatVersions.VERSION_3) {
+      return ByteString.copyFrom(Longs.toByteArray(definition.getRevision()));
+    }
+    return ByteString.copyFrom(
+        Fingerprints.createHasher()
+            .putLong(definition.getRevision())
+            .putLong(definition.getSchedule().getState().getRemainingActions())
+            .putBytes(schedule.getProgress().getUpdateOriginId().toByteArray())
+            .putBytes(schedule.getProgress().getPauseOriginId().toByteArray())
+            .hash()
+            .asBytes());
   }
 
-  static DescribeScheduleResponse describeSchedule(ScheduleEditor schedule, long nowMillis) {
+  static DescribeScheduleResponse describeSchedule(
+      ScheduleEditor schedule, long nowMillis, int formatVersion) {
     ScheduleDefinition definition = schedule.getDefinition().build();
     ScheduleInfo.Builder info =
         schedule.getProgress().getInfo().toBuilder()
@@ -35,7 +53,7 @@ final class ScheduleViews {
         DescribeScheduleResponse.newBuilder()
             .setSchedule(definition.getSchedule())
             .setInfo(info)
-            .setConflictToken(getConflictToken(schedule));
+            .setConflictToken(getConflictToken(schedule, formatVersion));
     if (definition.getMemo().getFieldsCount() > 0) {
       response.setMemo(definition.getMemo());
     }

@@ -7,6 +7,7 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.frontend.WorkflowRouter.Description;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
@@ -72,11 +73,13 @@ public final class StandaloneActivityCalls {
     api.register(
         WorkflowServiceGrpc.getDescribeActivityExecutionMethod(),
         (request, context) ->
-            router.callWorkflow(
-                DESCRIBE,
-                resolveKey(request.getNamespace(), request.getActivityId()),
-                request,
-                context));
+            router
+                .readDescription(
+                    DESCRIBE,
+                    resolveKey(request.getNamespace(), request.getActivityId()),
+                    request,
+                    context)
+                .thenApply(Description::response));
     api.register(
         WorkflowServiceGrpc.getPollActivityExecutionMethod(),
         (request, context) ->

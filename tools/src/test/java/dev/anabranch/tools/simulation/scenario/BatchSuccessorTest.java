@@ -10,6 +10,7 @@ import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -41,6 +42,41 @@ final class BatchSuccessorTest {
 
     awaitCompletion(client);
     assertThat(WORKFLOW_IDS).map(workflowId -> countSignals(client, workflowId)).containsOnly(1L);
+  }
+
+  @Test
+  void repeatedPageResetsEachWorkflowOnceAtFormatVersion2() {
+    Scenario scenario = startAtFormatVersion2();
+    ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("recalled"));
+    scenario.runFor(Duration.ofSeconds(1));
+    StartBatchOperationRequest.Builder request = createRequest("ExecutionStatus = 'Running'");
+    request.getResetOperationBuilder().getOptionsBuilder().getFirstWorkflowTaskBuilder();
+    RateLimits.setLimit(scenario, CALL_RATE_KEY, "4");
+
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(20));
+    RateLimits.setLimit(scenario, CALL_RATE_KEY, "");
+
+    awaitCompletion(client);
+    assertThat(client.listRuns().size()).isEqualTo(2 * WORKFLOW_IDS.size());
+  }
+
+  @Test
+  void totalOfACompletedBatchOmitsRunsThatStoppedMatching() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("never"));
+    StartBatchOperationRequest.Builder request =
+        createRequest("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(1);
+    request.getSignalOperationBuilder().setSignal("recalled");
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    scenario.runFor(Duration.ofMillis(1_500));
+
+    WORKFLOW_IDS.forEach(client::terminateWorkflow);
+
+    DescribeBatchOperationResponse batch = awaitCompletion(client);
+    assertThat(batch.getCompleteOperationCount())
+        .isLessThan(WORKFLOW_IDS.size())
+        .isEqualTo(batch.getTotalOperationCount());
   }
 
   @Test
@@ -96,13 +132,13 @@ final class BatchSuccessorTest {
         .setVisibilityQuery(query);
   }
 
-  private static void awaitCompletion(ScenarioClient client) {
+  private static DescribeBatchOperationResponse awaitCompletion(ScenarioClient client) {
     DescribeBatchOperationRequest request =
         DescribeBatchOperationRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setJobId(JOB_ID)
             .build();
-    client.pollUntil(
+    return client.pollUntil(
         "the completion of the batch",
         () -> client.call(WorkflowServiceGrpc.getDescribeBatchOperationMethod(), request),
         batch -> batch.getState() == BATCH_OPERATION_STATE_COMPLETED);

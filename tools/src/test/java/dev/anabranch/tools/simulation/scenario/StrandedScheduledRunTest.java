@@ -5,12 +5,16 @@ import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOf
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.updateSchedule;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
@@ -58,8 +62,9 @@ final class StrandedScheduledRunTest {
     scenario.finish();
   }
 
-  @Test
-  void skipPolicyHoldsWhenOnlyTheCloseOfTheEarlierRunIsStranded() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipPolicyHoldsWhenOnlyTheEndOfTheEarlierRunIsStranded(boolean isDeleted) {
     ScenarioClient east = scenario.getSite("east").getClient();
     scenario.runFor(Duration.ofSeconds(15));
     createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
@@ -76,8 +81,17 @@ final class StrandedScheduledRunTest {
     patchSchedule(east, createTrigger(time));
     scenario.runFor(Duration.ofSeconds(2));
     leaders.holdReplicationOf("shipment-" + time);
-    scenario.getSite("east").startWorker();
-    east.awaitResult("shipment-" + time);
+    if (isDeleted) {
+      east.call(
+          WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+          DeleteWorkflowExecutionRequest.newBuilder()
+              .setNamespace(Scenario.NAMESPACE)
+              .setWorkflowExecution(RequestFactory.createExecution("shipment-" + time, ""))
+              .build());
+    } else {
+      scenario.getSite("east").startWorker();
+      east.awaitResult("shipment-" + time);
+    }
     patchSchedule(east, createTrigger(laterTime));
     scenario.runFor(Duration.ofSeconds(1));
     scenario.getSite("east").holdReplication();
@@ -86,5 +100,28 @@ final class StrandedScheduledRunTest {
     scenario.runFor(Duration.ofSeconds(10));
 
     assertThat(west.listRuns()).filteredOn(run -> !run.hasCloseTime()).hasSizeLessThan(2);
+  }
+
+  @Test
+  void strandedRunIsStartedAgainUnderItsOwnWorkflowId() {
+    scenario.runFor(Duration.ofSeconds(15));
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    Instant time = chooseTimeOfAnotherLeader(leaders);
+    NetworkFault workflowHold = leaders.holdReplicationOf("shipment-" + time);
+    patchSchedule(scenario.getSite("east").getClient(), createTrigger(time));
+    scenario.runFor(Duration.ofSeconds(2));
+    west.failOverByForce();
+
+    updateSchedule(
+        west, each -> each.getActionBuilder().getStartWorkflowBuilder().setWorkflowId("freight"));
+    patchSchedule(west, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+    workflowHold.heal();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(west.listRuns())
+        .filteredOn(run -> !run.hasCloseTime())
+        .map(run -> run.getExecution().getWorkflowId())
+        .containsExactly("shipment-" + time);
   }
 }

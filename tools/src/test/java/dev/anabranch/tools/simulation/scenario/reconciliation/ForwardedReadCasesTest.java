@@ -14,13 +14,19 @@ import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.DescribeScheduleRequest;
 import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of a site that forwards writes is not told that its own write is missing. */
 class ForwardedReadCasesTest extends ThreeSiteFixture {
@@ -37,29 +43,65 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     super(OPTIONS.withSettings(SettingsUpdate.newBuilder().setForwardWrites(true)));
   }
 
-  /** An SDK's update of a schedule writes back the description, including its paused state. */
-  @Test
-  @ExpectedToFail(value = "Only the active site describes it", withExceptions = ApiException.class)
-  void lastSiteDescribesASchedule() {
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getCreateScheduleMethod(),
-            scenario
-                .getRequests()
-                .createSchedule("nightly", Payloads.getDefaultInstance(), Duration.ofDays(1), 1));
-    scenario.awaitReplication();
-    east.killNodes();
-    central.killNodes();
-    scenario.runFor(Duration.ofSeconds(30));
-    var request =
-        DescribeScheduleRequest.newBuilder()
+  @ParameterizedTest
+  @ValueSource(strings = {"west", "east"})
+  void lastSiteDescribesAScheduleAndABatch(String lastSiteName) {
+    SimulatedSite lastSite = scenario.getSite(lastSiteName);
+    createSchedule();
+    var batch =
+        StartBatchOperationRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
-            .setScheduleId("nightly");
+            .setJobId("recall")
+            .setReason("test")
+            .setVisibilityQuery("ExecutionStatus = 'Running'");
+    batch.getSignalOperationBuilder().setSignal("recalled");
+    east.getClient().call(WorkflowServiceGrpc.getStartBatchOperationMethod(), batch.build());
+    scenario.awaitReplication();
 
-    var description =
-        west.getClient().callOnce(WorkflowServiceGrpc.getDescribeScheduleMethod(), request.build());
+    scenario.getSites().stream()
+        .filter(site -> !site.equals(lastSite))
+        .forEach(SimulatedSite::killNodes);
+    scenario.runFor(Duration.ofSeconds(30));
 
-    assertThat(description.hasSchedule()).isTrue();
+    assertThat(describeSchedule(lastSite).hasSchedule()).isTrue();
+    assertThat(describeBatch(lastSite, "recall").getReason()).isEqualTo("test");
+    assertThat(catchApiException(() -> describeBatch(lastSite, "not-replicated")).getCode())
+        .isEqualTo(Code.UNAVAILABLE);
+  }
+
+  /** An SDK's update of a schedule writes back the description, including its paused state. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void descriptionOfAnIsolatedSiteIsWrittenBackOnlyIfItIsCurrent(boolean isPausedMeanwhile) {
+    createSchedule();
+    scenario.awaitReplication();
+    NetworkFault isolation = west.isolate();
+    scenario.runFor(Duration.ofSeconds(30));
+    if (isPausedMeanwhile) {
+      east.getClient()
+          .call(
+              WorkflowServiceGrpc.getPatchScheduleMethod(),
+              PatchScheduleRequest.newBuilder()
+                  .setNamespace(Scenario.NAMESPACE)
+                  .setScheduleId("nightly")
+                  .setPatch(SchedulePatch.newBuilder().setPause("audit"))
+                  .build());
+    }
+    Schedule described = describeSchedule(west).getSchedule();
+    isolation.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    if (isPausedMeanwhile) {
+      assertThat(catchApiException(() -> updateSchedule(west, described)).getCode())
+          .isEqualTo(Code.FAILED_PRECONDITION);
+      updateSchedule(west, describeSchedule(west).getSchedule());
+    } else {
+      updateSchedule(west, described);
+      updateSchedule(west, described);
+    }
+
+    assertThat(describeSchedule(east).getSchedule().getState().getPaused())
+        .isEqualTo(isPausedMeanwhile);
   }
 
   @Test
@@ -160,5 +202,39 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     assertThat(retryError.getCode()).isEqualTo(Code.UNAVAILABLE);
     assertThat(catchApiException(() -> sendSignal(east, "tracking")).getCode())
         .isEqualTo(Code.NOT_FOUND);
+  }
+
+  private void createSchedule() {
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getCreateScheduleMethod(),
+            scenario
+                .getRequests()
+                .createSchedule("nightly", Payloads.getDefaultInstance(), Duration.ofDays(1), 1));
+  }
+
+  private static DescribeScheduleResponse describeSchedule(SimulatedSite site) {
+    var request =
+        DescribeScheduleRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setScheduleId("nightly");
+    return site.getClient()
+        .callOnce(WorkflowServiceGrpc.getDescribeScheduleMethod(), request.build());
+  }
+
+  private static void updateSchedule(SimulatedSite site, Schedule schedule) {
+    var request =
+        UpdateScheduleRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setScheduleId("nightly")
+            .setSchedule(schedule);
+    site.getClient().call(WorkflowServiceGrpc.getUpdateScheduleMethod(), request.build());
+  }
+
+  private static DescribeBatchOperationResponse describeBatch(SimulatedSite site, String jobId) {
+    var request =
+        DescribeBatchOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setJobId(jobId);
+    return site.getClient()
+        .callOnce(WorkflowServiceGrpc.getDescribeBatchOperationMethod(), request.build());
   }
 }

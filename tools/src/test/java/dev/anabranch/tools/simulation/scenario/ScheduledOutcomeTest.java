@@ -1,0 +1,94 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.describeSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.setScript;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import io.temporal.api.schedule.v1.Schedule;
+import io.temporal.api.schedule.v1.ScheduleInfo;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** When a schedule learns how its workflow has ended, and what it does until then. */
+final class ScheduledOutcomeTest {
+  private static final ScenarioOptions OPTIONS = ScenarioOptions.DEFAULT.withNodesPerSite(1);
+
+  @Test
+  void workflowGetsTheLastResultAlthoughRetentionHasDeletedItsPredecessor() {
+    Scenario scenario =
+        Scenario.start(
+            OPTIONS.withSettings(
+                SettingsUpdate.newBuilder().setRetention(Durations.fromSeconds(20))));
+    ScenarioClient east = scenario.getSite("east").getClient();
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    scenario.getSite("east").startWorker();
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofMinutes(2));
+    assertThat(east.listRuns()).isEmpty();
+
+    patchSchedule(east, createTrigger(Instant.EPOCH));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(
+            east.getHistory("shipment-" + Instant.EPOCH, "")
+                .getFirst()
+                .getWorkflowExecutionStartedEventAttributes()
+                .getLastCompletionResult()
+                .getPayloadsCount())
+        .isOne();
+    assertThat(describeSchedule(east).getInfo().getRecentActions(0).getStartWorkflowStatus())
+        .isEqualTo(WORKFLOW_EXECUTION_STATUS_COMPLETED);
+  }
+
+  @Test
+  void scheduleWritesNothingWhileItsWorkflowRuns() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    ScenarioClient east = scenario.getSite("east").getClient();
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofSeconds(2));
+    String jobId = "temporal-sys-scheduler:" + SCHEDULE_ID;
+    int eventCount = east.getHistory(jobId, "").size();
+
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(east.getHistory(jobId, "")).hasSize(eventCount);
+  }
+
+  @Test
+  void actionsWaitForAConfirmedCloseAndThenKeepTheCatchUpWindow() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    ScenarioClient east = scenario.getSite("east").getClient();
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    schedule.getPoliciesBuilder().setCatchupWindow(Durations.fromSeconds(10));
+    setScript(scenario, schedule);
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    scenario.getSite("east").startWorker();
+    createSchedule(scenario, schedule);
+    scenario.runFor(Duration.ofSeconds(40));
+    assertThat(east.listRuns()).hasSize(1);
+
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(8));
+
+    ScheduleInfo info = describeSchedule(east).getInfo();
+    assertThat(info.getRecentActionsList())
+        .hasSizeGreaterThan(2)
+        .map(action -> Timestamps.between(action.getScheduleTime(), action.getActualTime()))
+        .allSatisfy(delay -> assertThat(delay.getSeconds()).isLessThanOrEqualTo(10));
+    assertThat(info.getMissedCatchupWindow()).isPositive();
+  }
+}
