@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
@@ -27,6 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class AbandonedAttemptScenarioTest {
   private static final String WORKFLOW_ID = "shipment";
   private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
+
+  /** Eight times the slots of the table of refusals. */
+  private static final int DISPLACING_REFUSAL_COUNT = 8192;
 
   private final Scenario scenario =
       Scenario.start(
@@ -67,6 +71,28 @@ final class AbandonedAttemptScenarioTest {
 
     client.callOnce(getSignalWorkflowExecutionMethod(), signal);
     assertThat(countSignals()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The table forgets a displaced refusal after 15 minutes",
+      withExceptions = AssertionError.class)
+  void refusedSignalDoesNotTakeEffectLongAfterOtherRefusals() {
+    var signal = requests.createSignal(WORKFLOW_ID, "tracking");
+    SimulatedNode pausedNode = abandonAttempts(false, getSignalWorkflowExecutionMethod(), signal);
+    assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
+    for (int index = 0; index < DISPLACING_REFUSAL_COUNT; index++) {
+      assertRefused(
+          getSignalWorkflowExecutionMethod(),
+          requests.createSignal(WORKFLOW_ID, "other"),
+          Code.NOT_FOUND);
+    }
+    scenario.runFor(Duration.ofMinutes(16));
+    startWorkflow();
+
+    resumeNode(pausedNode);
+
+    assertThat(countSignals()).isZero();
   }
 
   @Test
