@@ -21,7 +21,7 @@ has not finished, so that is a late delivery and no repetition.
 
 **Cost:** A second round trip for the reply to such a cancellation.
 
-**Open:** Tails of 0.2.0, and [a standby that had no lease](unconfirmed-messages-with-two-sites.md).
+**Open:** [Tails of 0.2.0](unconfirmed-messages-with-two-sites.md).
 
 **Regression (k-4):** The delayed reply first covered a parent's cancellation of its child too. The child's result could overtake it, and the
 Go SDK then refused to reuse the child's ID (found by an independent tester, a model). Such a cancellation reaches only a child of its sender,

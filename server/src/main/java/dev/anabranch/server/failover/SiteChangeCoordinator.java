@@ -63,7 +63,12 @@ final class SiteChangeCoordinator {
           change -> change.putNamespace(NamespaceSites.cancelChange(namespace).toBuilder()));
       return;
     }
-    new Attempt(namespace, namespace.getSitesList(), NamespaceSites::completeChange).start();
+    if (NamespaceSites.awaitsFirstStandby(namespace)) {
+      // Messages then wait for the joining sites, which get the rest with the next attempt.
+      advanceCatchUp(namespace);
+    } else {
+      new Attempt(namespace, namespace.getSitesList(), NamespaceSites::completeChange).start();
+    }
   }
 
   /** Like {@link #advanceChange}, for the incomplete detachment of {@code namespace}. */
@@ -73,6 +78,15 @@ final class SiteChangeCoordinator {
       UnaryOperator<NamespaceRecord> completion =
           current -> NamespaceSites.completeDetachment(current, namespace.getRevision());
       new Attempt(namespace, attachedSites, completion).start();
+    }
+  }
+
+  /** Like {@link #advanceChange}, for the lagging sites of {@code namespace}. */
+  void advanceCatchUp(NamespaceRecord namespace) {
+    if (canStartAttempt(namespace)) {
+      UnaryOperator<NamespaceRecord> completion =
+          current -> current.toBuilder().clearLaggingSites().build();
+      new Attempt(namespace, namespace.getSitesList(), completion).start();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.anabranch.server.failover;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ final class SiteDetacher {
   private Inputs lastInputs = new Inputs(0, List.of(), List.of());
   private long incompleteCount;
   private boolean isAwaitingRecording;
+  private boolean isAwaitingCatchUp;
 
   SiteDetacher(
       List<String> deploymentSites,
@@ -58,7 +60,10 @@ final class SiteDetacher {
                 .filter(site -> monitor.hasLapsed(site, Duration.ZERO))
                 .toList(),
             deploymentSites.stream().filter(monitor::hasLease).toList());
-    if ((inputs.equals(lastInputs) && incompleteCount == 0 && !isAwaitingRecording)
+    if ((inputs.equals(lastInputs)
+            && incompleteCount == 0
+            && !isAwaitingRecording
+            && !isAwaitingCatchUp)
         || writer.getStaged().getFormatVersion() < FormatVersions.VERSION_2) {
       return;
     }
@@ -77,6 +82,17 @@ final class SiteDetacher {
             .ifPresent(site -> startDetachment(namespace, site));
       }
     }
+    List<NamespaceRecord> laggingNamespaces =
+        namespaces.stream().filter(namespace -> canCatchUp(namespace, inputs)).toList();
+    isAwaitingCatchUp = !laggingNamespaces.isEmpty();
+    laggingNamespaces.stream().limit(MAX_INCOMPLETE_COUNT).forEach(siteChanges::advanceCatchUp);
+  }
+
+  private static boolean canCatchUp(NamespaceRecord namespace, Inputs inputs) {
+    return namespace.getLaggingSitesCount() > 0
+        && !namespace.hasDetachment()
+        && !namespace.hasSiteChange()
+        && inputs.leasedSites().containsAll(namespace.getSitesList());
   }
 
   private static boolean isDetachmentIncomplete(NamespaceRecord namespace) {
@@ -91,9 +107,10 @@ final class SiteDetacher {
 
   private void startDetachment(NamespaceRecord namespace, String site) {
     incompleteCount++;
-    SiteDetachment detachment = SiteDetachment.newBuilder().setSite(site).build();
+    int formatVersion = writer.getStaged().getFormatVersion();
     writer.stageChange(
-        change -> change.putNamespace(namespace.toBuilder().setDetachment(detachment)));
+        change ->
+            change.putNamespace(NamespaceSites.startDetachment(namespace, site, formatVersion)));
   }
 
   private void advanceDetachment(NamespaceRecord namespace, List<String> leasedSites) {

@@ -3,8 +3,10 @@ package dev.anabranch.server.namespace;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteChange;
+import dev.anabranch.protocol.namespace.SiteDetachment;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +80,23 @@ public final class NamespaceSites {
     return namespace.getSitesList().stream().filter(site -> !isDetached(namespace, site)).toList();
   }
 
+  /** Returns {@code namespace} with the start of the detachment of {@code site}. */
+  public static NamespaceRecord.Builder startDetachment(
+      NamespaceRecord namespace, String site, int formatVersion) {
+    NamespaceRecord.Builder updated =
+        namespace.toBuilder().setDetachment(SiteDetachment.newBuilder().setSite(site));
+    return namespace.getSitesCount() == 2
+        ? addLaggingSites(updated, List.of(site), formatVersion)
+        : updated;
+  }
+
+  private static NamespaceRecord.Builder addLaggingSites(
+      NamespaceRecord.Builder namespace, List<String> sites, int formatVersion) {
+    return formatVersion < FormatVersions.VERSION_3
+        ? namespace
+        : namespace.addAllLaggingSites(subtractSites(sites, namespace.getLaggingSitesList()));
+  }
+
   public static NamespaceRecord completeDetachment(
       NamespaceRecord namespace, long barrierRevision) {
     return namespace.toBuilder()
@@ -95,6 +114,18 @@ public final class NamespaceSites {
       namespace.clearDetachment();
     }
     return namespace.setActiveSite(site).setFailoverVersion(version);
+  }
+
+  /** Returns whether the namespace's first standbys are joining, and still lagging. */
+  public static boolean awaitsFirstStandby(NamespaceRecord namespace) {
+    return namespace.getLaggingSitesCount() > 0 && !cancelChange(namespace).getReplicated();
+  }
+
+  /** Returns whether a standby can take over, or is in the last step of its join. */
+  public static boolean hasStandby(NamespaceRecord namespace, int formatVersion) {
+    return formatVersion < FormatVersions.VERSION_3
+        ? cancelChange(namespace).getReplicated()
+        : namespace.getReplicated() && !awaitsFirstStandby(namespace);
   }
 
   public static boolean isJoining(NamespaceRecord namespace, String site) {
@@ -137,6 +168,10 @@ public final class NamespaceSites {
           .setReplicated(true)
           .clearSites()
           .addAllSites(subtractSites(sites, namespace.getRetiredSitesList()));
+    }
+    if (!namespace.getReplicated()) {
+      addLaggingSites(
+          updated, siteChange.getJoiningSitesList(), change.getBase().getFormatVersion());
     }
     for (String site : siteChange.getJoiningSitesList()) {
       updated.putReplacementIncarnations(site, change.getRevision());

@@ -55,7 +55,8 @@ public interface WriteGate {
 
   /**
    * Returns false if no standby that can take over can confirm a write: the namespace has none or
-   * only joining ones, a declaration is pending, or the attached sites are no confirmation quorum.
+   * only lagging ones that join, a declaration is pending, or the attached sites are no
+   * confirmation quorum.
    */
   boolean hasConfirmationQuorum(String namespaceId);
 

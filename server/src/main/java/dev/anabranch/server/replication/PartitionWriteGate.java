@@ -177,7 +177,7 @@ final class PartitionWriteGate implements WriteGate {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return namespace != null
         && !namespace.getDeclarationPending()
-        && NamespaceSites.cancelChange(namespace).getReplicated()
+        && NamespaceSites.hasStandby(namespace, session.context().directory().getFormatVersion())
         && SiteQuorums.isConfirmationQuorum(
             namespace, NamespaceSites.listAttachedSites(namespace)::contains);
   }

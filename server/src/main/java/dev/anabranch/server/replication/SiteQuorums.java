@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  *
  * <p>After a complete detachment, each other site has all that the detached site helped to confirm.
  * All attached sites together are then a quorum too.
+ *
+ * <p>A lagging site needs all sites, because history that no second site has confirmed can have had
+ * an effect on another workflow.
  */
 final class SiteQuorums {
   private SiteQuorums() {}
@@ -63,6 +66,9 @@ final class SiteQuorums {
     if (namespace.hasSiteChange()) {
       return isActivationQuorum(
           NamespaceSites.cancelChange(namespace), fencedSites, isIntact, isDetachedSiteCovered);
+    }
+    if (namespace.getLaggingSitesList().contains(namespace.getActiveSite())) {
+      return fencedSites.containsAll(namespace.getSitesList());
     }
     long intactCount =
         fencedSites.stream()

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
@@ -23,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt that its caller has abandoned reaches the leader after a later one was refused. */
 final class AbandonedAttemptScenarioTest {

@@ -2,13 +2,17 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.rpc.Code;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
 import io.temporal.api.enums.v1.EventType;
@@ -17,7 +21,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A close that can still roll back has no effect on a parent or a child. */
 class RolledBackCloseTest extends ThreeSiteFixture {
@@ -106,25 +109,77 @@ class RolledBackCloseTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A namespace of two sites sends unconfirmed messages while its standby has no lease",
-      withExceptions = AssertionError.class)
-  void resultDoesNotSurviveItsCloseAfterAFailoverToAStandbyThatHadNoLease() {
+  void standbyThatHadNoLeaseTakesOverOnlyWithTheCloseThatItsParentHasSeen() {
+    closeChildWithoutTheStandby();
+    east.killNodes();
+    scenario.runFor(DELIVERY_TIME);
+    west.getClient()
+        .call(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover("west", /* isForced= */ true));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(catchApiException(() -> signalChildOnce(west)).getCode())
+        .isIn(Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED);
+
+    east.startNodes();
+    west.getClient().awaitActive();
+    assertThat(west.getClient().describeRun(CHILD_ID, "").getWorkflowExecutionInfo().getStatus())
+        .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED);
+    assertThat(listRollbacks(west)).isEmpty();
+  }
+
+  @Test
+  void standbyThatHadNoLeaseTakesOverOnceTheOtherSiteIsRetired() {
+    closeChildWithoutTheStandby();
+    east.killNodes();
+    scenario.runFor(DELIVERY_TIME);
+    west.getClient()
+        .call(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover("west", /* isForced= */ true));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    west.getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("east").build());
+
+    west.getClient().awaitActive();
+    signalChildOnce(west);
+  }
+
+  @Test
+  void standbyThatHasCaughtUpTakesOverAlone() {
+    closeChildWithoutTheStandby();
+    scenario.healFaults();
+    scenario.runFor(DELIVERY_TIME);
+    east.killNodes();
+
+    west.getClient().failOverByForce();
+
+    assertThat(west.getClient().describeRun(CHILD_ID, "").getWorkflowExecutionInfo().getStatus())
+        .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED);
+  }
+
+  /** Ends with west attached again, and without the close, whose result the parent has. */
+  private void closeChildWithoutTheStandby() {
     startReplicatedChild();
     removeCentral();
     NetworkFault isolation = west.isolate();
     awaitDetachment(east);
     east.holdReplication();
     east.getClient().signalWorkflow(CHILD_ID, "release");
-    scenario.runFor(DELIVERY_TIME);
+    awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
     isolation.heal();
     scenario.runFor(DELIVERY_TIME);
-    west.getClient().failOverByForce();
-    west.getClient().signalWorkflow(CHILD_ID, "rival");
-    scenario.healFaults();
-    scenario.awaitReplication(List.of("east", "west"));
+  }
 
-    assertThat(getEvents(west, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)).isEmpty();
+  private void signalChildOnce(SimulatedSite site) {
+    site.getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+            scenario.getRequests().createSignal(CHILD_ID, "rival"));
   }
 
   private void removeCentral() {
@@ -163,7 +218,14 @@ class RolledBackCloseTest extends ThreeSiteFixture {
     client.startWorkflow(WORKFLOW_ID, new Step.RunChild(List.of()));
 
     client.awaitResult(WORKFLOW_ID);
-    assertThat(client.describeNamespace().getNamespace().hasSiteChange()).isTrue();
+    NamespaceRecord joining = client.describeNamespace().getNamespace();
+    assertThat(joining.hasSiteChange()).isTrue();
+    assertThat(joining.getLaggingSitesList()).containsExactly("west");
+    scenario.healFaults();
+    client.pollUntil(
+        "the catch-up of west",
+        client::describeNamespace,
+        description -> description.getNamespace().getLaggingSitesCount() == 0);
   }
 
   private void startReplicatedChild() {
