@@ -26,9 +26,17 @@ public final class ConfirmationWait {
    */
   public static CompletableFuture<?> awaitDurable(
       Partition partition, WorkflowKey key, TransitionId tipId) {
+    return partition.getWriteGate().hasMultiSiteDurability(key.namespaceId())
+        ? awaitConfirmed(partition, key, tipId)
+        : CompletableFuture.completedFuture(true);
+  }
+
+  /** Like {@link #awaitDurable}, whatever the namespace's durability. */
+  public static CompletableFuture<?> awaitConfirmed(
+      Partition partition, WorkflowKey key, TransitionId tipId) {
     WriteGate gate = partition.getWriteGate();
     String namespaceId = key.namespaceId();
-    if (!gate.hasMultiSiteDurability(namespaceId) || gate.isConfirmed(namespaceId, tipId)) {
+    if (gate.isConfirmed(namespaceId, tipId)) {
       return CompletableFuture.completedFuture(true);
     }
     if (!gate.isWritable(namespaceId)) {
@@ -40,8 +48,15 @@ public final class ConfirmationWait {
           if (!update.isOnWinningBranch(tipId)) {
             throw new ApiException(Code.UNAVAILABLE, "The winning branch changed during the call.");
           }
+          requireConfirmedTip(update);
           return true;
         });
+  }
+
+  /** Makes {@code update} wait for its branch. Only a descendant confirms an earlier version. */
+  public static void requireConfirmedTip(WorkflowTransaction update) {
+    update.getDecision().claimVersion();
+    update.getConfirmationWait().requireConfirmation();
   }
 
   /** Makes the update wait, whatever the namespace's durability. */

@@ -2,6 +2,9 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.server.partition.ConfirmationWait;
+import dev.anabranch.engine.activity.MultiSiteSteps;
+import io.temporal.api.common.v1.ActivityType;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -25,7 +28,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Withholds a response whose source transition can have lost already (R9). A partition that was
  * writable throughout the call has the winning branch. At any other, the transition must be
- * confirmed, or the active site must have it on its winning branch.
+ * confirmed, or the active site must have it on its winning branch. A result with multi-site
+ * durability must always be confirmed.
  */
 final class BranchVerifier {
   static final PeerMethod<VerifyBranchRequest, VerifyBranchResponse> VERIFY_BRANCH =
@@ -51,7 +55,9 @@ final class BranchVerifier {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
     return leader
         .partition()
-        .updateWorkflow(key, update -> update.isOnWinningBranch(request.getTransitionId()))
+        .updateWorkflow(key, update -> {
+ if (request.getRequiresConfirmation()) { ConfirmationWait.requireConfirmedTip(update); }
+ return update.isOnWinningBranch(request.getTransitionId()); })
         .thenApply(
             isWinning -> VerifyBranchResponse.newBuilder().setIsOnWinningBranch(isWinning).build());
   }
@@ -59,6 +65,11 @@ final class BranchVerifier {
   /** Completes with {@code response}, or fails with {@code UNAVAILABLE}. */
   <R> CompletableFuture<R> verifyResponse(LeaderCall call, R response) {
     RunState run = call.findSourceRun();
+    if (run != null && call.hasStayedWritable() && hasMultiSiteResult(call)) {
+      return findSourceId(call, run)
+          .thenCompose(id -> ConfirmationWait.awaitConfirmed(call.getPartition(), call.getKey(), id))
+          .thenApply(_ -> response);
+    }
     if (run == null || call.hasStayedWritable()) {
       return completedFuture(response);
     }
@@ -71,6 +82,15 @@ final class BranchVerifier {
               }
               return response;
             });
+  }
+
+  /** Unlike a workflow, a client does not roll back with the result that it has received. */
+  private boolean hasMultiSiteResult(LeaderCall call) {
+    ActivityType type = call.findResultType();
+    NamespaceRecord namespace = directory.findById(call.getKey().namespaceId());
+    return type != null
+        && namespace != null
+        && MultiSiteSteps.isMultiSite(namespace.getSettings(), type);
   }
 
   /** A lost run has no transition on the winning branch. It is lost if that branch's tip wins. */
@@ -102,6 +122,7 @@ final class BranchVerifier {
             .setNamespaceId(key.namespaceId())
             .setWorkflowId(key.workflowId())
             .setTransitionId(id)
+            .setRequiresConfirmation(hasMultiSiteResult(call))
             .build();
     LeaderSession session = call.getPartition().getSession();
     return groupRouter

@@ -2,6 +2,8 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.engine.state.Runs;
+import io.temporal.api.common.v1.ActivityType;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -44,6 +46,7 @@ public final class LeaderCall {
   private @Nullable ConfirmationWait confirmationWait;
   private boolean canStartTasks = true;
   private @Nullable RunState sourceRun;
+  private @Nullable ActivityType resultType;
   private @Nullable WriteAttempt writeAttempt;
 
   LeaderCall(WorkflowLeader leader, WorkflowCall call) {
@@ -193,6 +196,10 @@ public final class LeaderCall {
         run.hasLastEventTransitionId()
             ? RunState.newBuilder().setLastEventTransitionId(run.getLastEventTransitionId()).build()
             : run;
+    resultType =
+        Runs.isOpen(run)
+            ? null
+            : run.getStandaloneActivity().getLastState().getAttributes().getActivityType();
   }
 
   /** Runs {@code handler} as an attempt of the client's write {@code request}. */
@@ -214,6 +221,11 @@ public final class LeaderCall {
   /** Returns whether a schedule or a batch operation makes the call. */
   boolean isServerCall() {
     return call.getIsServerCall();
+  }
+
+  /** Returns null unless the source run is closed. The type is empty for a workflow. */
+  @Nullable ActivityType findResultType() {
+    return resultType;
   }
 
   @Nullable RunState findSourceRun() {

@@ -456,32 +456,4 @@ class MultiSiteDurabilityTest extends PaymentFixture {
     return sendCall(
         site, WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), request.build());
   }
-
-  private static <Q extends Message, R extends Message> CompletableFuture<R> sendCall(
-      SimulatedSite site, MethodDescriptor<Q, R> method, Q request) {
-    return site.getClient().getChannel().call(method, request, LONG_OUTAGE);
-  }
-
-  private void markSteps(String activityType) {
-    updateSettings(scenario, createSettings(activityType));
-  }
-
-  private static SettingsUpdate createSettings(String activityType) {
-    return SettingsUpdate.newBuilder()
-        .setMultiSiteActivityTypes(ActivityTypeList.newBuilder().addNames(activityType))
-        .build();
-  }
-
-  private static void updateSettings(Scenario scenario, SettingsUpdate settings) {
-    scenario
-        .getSite("east")
-        .getClient()
-        .call(
-            AdminServiceGrpc.getUpdateNamespaceMethod(),
-            UpdateNamespaceRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setSettings(settings)
-                .build());
-    scenario.expectSettings(Scenario.NAMESPACE, settings);
-  }
 }

@@ -2,6 +2,12 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.protocol.namespace.ActivityTypeList;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import java.util.concurrent.CompletableFuture;
+import io.grpc.MethodDescriptor;
+import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
@@ -225,5 +231,33 @@ abstract class PaymentFixture extends ThreeSiteFixture {
 
   static List<RepeatedStep> listRepeatedSteps(SimulatedSite site) {
     return site.getClient().listRepeatedSteps().getStepsList();
+  }
+
+  static <Q extends Message, R extends Message> CompletableFuture<R> sendCall(
+      SimulatedSite site, MethodDescriptor<Q, R> method, Q request) {
+    return site.getClient().getChannel().call(method, request, Duration.ofSeconds(30));
+  }
+
+  void markSteps(String activityType) {
+    updateSettings(scenario, createSettings(activityType));
+  }
+
+  static SettingsUpdate createSettings(String activityType) {
+    return SettingsUpdate.newBuilder()
+        .setMultiSiteActivityTypes(ActivityTypeList.newBuilder().addNames(activityType))
+        .build();
+  }
+
+  static void updateSettings(Scenario scenario, SettingsUpdate settings) {
+    scenario
+        .getSite("east")
+        .getClient()
+        .call(
+            AdminServiceGrpc.getUpdateNamespaceMethod(),
+            UpdateNamespaceRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setSettings(settings)
+                .build());
+    scenario.expectSettings(Scenario.NAMESPACE, settings);
   }
 }
