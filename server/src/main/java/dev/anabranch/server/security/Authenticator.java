@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps an {@code Authorization} header to a {@link Principal}. Thread-safe. */
 public final class Authenticator {
-  private static final int MAX_HEADER_LENGTH = 16 << 10;
+  public static final int MAX_HEADER_LENGTH = 16 << 10;
   private static final int MAX_CACHED_CREDENTIALS = 10_000;
 
   /** Bounds how long a token outlives the removal of its signing key. */
@@ -117,8 +117,13 @@ public final class Authenticator {
 
   /** Browsers send the secret as the password of basic authentication, with any user name. */
   private static String extractSecret(String authorization) {
+    if (authorization.length() > MAX_HEADER_LENGTH) {
+      throw createRefusal(
+          "the Authorization header has %d characters, and the limit is %d"
+              .formatted(authorization.length(), MAX_HEADER_LENGTH));
+    }
     List<String> parts = Splitter.on(' ').omitEmptyStrings().splitToList(authorization);
-    if (parts.size() == 2 && authorization.length() <= MAX_HEADER_LENGTH) {
+    if (parts.size() == 2) {
       if (parts.getFirst().equalsIgnoreCase("Bearer")) {
         return parts.getLast();
       }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.anabranch.server.security.Authenticator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.runtime.MemoryBudget;
@@ -48,6 +49,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
   /** Above the request limit, so that {@link RequestFrame} words the refusal and not grpc-java. */
   private static final int MAX_FRAME_BYTES = 8 * RequestFrame.MAX_REQUEST_BYTES;
 
+  private static final int MAX_OTHER_HEADER_BYTES = 8 << 10;
   private static final int MAX_CALLS_PER_CONNECTION = 10_000;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 2_000;
   private static final String LEAK_DETECTION_PROPERTY = "io.netty.leakDetection.level";
@@ -184,6 +186,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
         .addTransportFilter(ConnectionMemory.createTransportFilter(receivingBudget))
         .addStreamTracerFactory(RequestMeter.FACTORY)
         .maxInboundMessageSize(MAX_FRAME_BYTES)
+        .maxInboundMetadataSize(Authenticator.MAX_HEADER_LENGTH + MAX_OTHER_HEADER_BYTES)
         .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
         // SDKs ping as often as every 10 s, also with no call open.
         .permitKeepAliveTime(5, SECONDS)

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.grpc.stub.MetadataUtils;
+import io.grpc.Metadata;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Message;
@@ -21,7 +23,6 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -310,6 +311,20 @@ class GrpcListenerTest {
       assertThat(chain.get(70).getMessage()).matches("The server removed (10|429) nested causes.");
       assertThat(chain.getLast().getMessage()).isEqualTo("root");
     }
+  }
+
+  @Test
+  void acceptsTheLongestCredential() {
+    var response = DescribeNamespaceResponse.getDefaultInstance();
+    dispatcher.register(
+        WorkflowServiceGrpc.getDescribeNamespaceMethod(), (_, _) -> completedFuture(response));
+    Metadata headers = new Metadata();
+    headers.put(
+        Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "x".repeat(16 << 10));
+    var caller = stub.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+
+    assertThat(caller.describeNamespace(DescribeNamespaceRequest.getDefaultInstance()))
+        .isEqualTo(response);
   }
 
   @Test
