@@ -123,6 +123,14 @@ class BackupIT {
       try (var restored = new SiteClient(address, LocalCluster.NAMESPACE)) {
         assertThat(restored.readHistory(WORKFLOW_ID, "")).isEqualTo(expectedHistory);
       }
+
+      // The option has stayed in the nodes' unit files.
+      cluster.stop("east");
+      cluster.start("east", "--restore-from", backup.toString());
+      cluster.waitUntilReady("east");
+      try (var restarted = new SiteClient(address, LocalCluster.NAMESPACE)) {
+        assertThat(restarted.readHistory(WORKFLOW_ID, "")).isEqualTo(expectedHistory);
+      }
     }
   }
 

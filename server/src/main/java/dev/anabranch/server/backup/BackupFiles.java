@@ -62,6 +62,10 @@ public final class BackupFiles {
     disk.syncDirectory(ROOT_DIRECTORY);
   }
 
+  public boolean hasManifest() throws IOException {
+    return disk.listFiles(ROOT_DIRECTORY).contains(MANIFEST_PATH);
+  }
+
   /** Throws unless the manifest is intact and lists every group. */
   public BackupManifest readManifest() throws IOException {
     String json;

@@ -22,6 +22,7 @@ import java.util.Properties;
 /** The exclusive use of a data directory, after a check that it belongs to the configured node. */
 final class DataDirectory implements Closeable {
   private static final String IDENTITY_FILE = "identity.properties";
+  private static final String RESTORED_FILE = "restore-complete";
   private static final String FORMAT_KEY = "format";
   private static final String SITES_KEY = "sites";
 
@@ -86,6 +87,16 @@ final class DataDirectory implements Closeable {
       }
     }
     return formatVersion == FormatVersions.CURRENT && !hasAppendedSites;
+  }
+
+  /** Records that the node has been ready with a backup, and so no longer needs one. */
+  static void markRestoreComplete(NodeConfig config) throws IOException {
+    Files.write(config.dataDirectory().resolve(RESTORED_FILE), new byte[0]);
+    new FileDisk(config.dataDirectory()).syncDirectory("");
+  }
+
+  static boolean isRestoreComplete(NodeConfig config) {
+    return Files.exists(config.dataDirectory().resolve(RESTORED_FILE));
   }
 
   private static int parseFormatVersion(NodeConfig config, String text) throws IOException {

@@ -303,6 +303,9 @@ public final class ServerProcess implements Closeable {
       return consensus;
     }
     var files = new BackupFiles(FileDisk.openReadOnly(options.backupDirectory()));
+    if (DataDirectory.isRestoreComplete(config) && !files.hasManifest()) {
+      return consensus;
+    }
     return consensus.withInitialState(
         RestoreSource.openBackup(files, config, options.allSitesLost()));
   }

@@ -96,6 +96,9 @@ final class ServerSupervisor {
     runningServer = server;
     CompletableFuture.anyOf(server.getReadiness(), corruption).join();
     if (!corruption.isDone()) {
+      if (options.backupDirectory() != null) {
+        DataDirectory.markRestoreComplete(config);
+      }
       // The backup can be deleted now, and a repair takes its data from peers.
       options = options.withoutRecoveryOptions();
       readinessListener.accept(server);

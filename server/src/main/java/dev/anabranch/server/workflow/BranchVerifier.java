@@ -2,14 +2,12 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.anabranch.server.partition.ConfirmationWait;
-import dev.anabranch.engine.activity.MultiSiteSteps;
-import io.temporal.api.common.v1.ActivityType;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.frontend.RetryAtClient;
@@ -19,9 +17,11 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
+import io.temporal.api.common.v1.ActivityType;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -55,9 +55,14 @@ final class BranchVerifier {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
     return leader
         .partition()
-        .updateWorkflow(key, update -> {
- if (request.getRequiresConfirmation()) { ConfirmationWait.requireConfirmedTip(update); }
- return update.isOnWinningBranch(request.getTransitionId()); })
+        .updateWorkflow(
+            key,
+            update -> {
+              if (request.getRequiresConfirmation()) {
+                ConfirmationWait.requireConfirmedTip(update);
+              }
+              return update.isOnWinningBranch(request.getTransitionId());
+            })
         .thenApply(
             isWinning -> VerifyBranchResponse.newBuilder().setIsOnWinningBranch(isWinning).build());
   }
@@ -67,7 +72,8 @@ final class BranchVerifier {
     RunState run = call.findSourceRun();
     if (run != null && call.hasStayedWritable() && hasMultiSiteResult(call)) {
       return findSourceId(call, run)
-          .thenCompose(id -> ConfirmationWait.awaitConfirmed(call.getPartition(), call.getKey(), id))
+          .thenCompose(
+              id -> ConfirmationWait.awaitConfirmed(call.getPartition(), call.getKey(), id))
           .thenApply(_ -> response);
     }
     if (run == null || call.hasStayedWritable()) {

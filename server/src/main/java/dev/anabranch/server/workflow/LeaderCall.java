@@ -2,8 +2,6 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.anabranch.engine.state.Runs;
-import io.temporal.api.common.v1.ActivityType;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -11,6 +9,7 @@ import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
@@ -26,6 +25,7 @@ import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
+import io.temporal.api.common.v1.ActivityType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.tools.simulation.scenario.Scenario;
+import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
-import com.google.protobuf.util.Durations;
+import dev.anabranch.tools.simulation.scenario.Scenario;
 import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;

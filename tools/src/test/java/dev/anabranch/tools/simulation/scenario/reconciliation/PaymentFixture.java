@@ -2,15 +2,13 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 
-import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
-import dev.anabranch.protocol.namespace.ActivityTypeList;
-import dev.anabranch.protocol.namespace.SettingsUpdate;
-import java.util.concurrent.CompletableFuture;
-import io.grpc.MethodDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.protocol.namespace.ActivityTypeList;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
@@ -21,6 +19,7 @@ import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.grpc.MethodDescriptor;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.common.v1.Payloads;
@@ -36,6 +35,7 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the payment steps of one workflow a call at a time, in place of a worker. */
 abstract class PaymentFixture extends ThreeSiteFixture {
