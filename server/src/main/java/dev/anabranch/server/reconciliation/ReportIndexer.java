@@ -40,12 +40,21 @@ final class ReportIndexer {
     }
   }
 
-  private void indexInput(WorkflowKey key, WorkflowInput input) {
+  static boolean isDropped(WorkflowInput input) {
     InputReceipt receipt = input.getReceipt();
-    if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
+    return receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
         && !receipt.getFoundClosedRun()
-        && InputIds.isChainRequest(receipt.getInputId())) {
-      session.put(WorkflowRows.getLateSignalKey(key, receipt.getInputId()), input.toByteArray());
+        && InputIds.isChainRequest(receipt.getInputId());
+  }
+
+  static void writeInputRow(LeaderSession session, WorkflowKey key, WorkflowInput input) {
+    session.put(
+        WorkflowRows.getLateSignalKey(key, input.getReceipt().getInputId()), input.toByteArray());
+  }
+
+  private void indexInput(WorkflowKey key, WorkflowInput input) {
+    if (isDropped(input)) {
+      writeInputRow(session, key, input);
       if (store.getWriteGate().isWritable(key.namespaceId())) {
         store.getContext().getMetrics().droppedInputs().increment();
       }

@@ -7,8 +7,12 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
@@ -19,6 +23,7 @@ import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.enums.v1.EventType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,16 +32,28 @@ import java.util.function.Function;
 
 /**
  * Indexes, once per partition, the rollback records that release 0.1.0 stored without a risk row,
- * and adds their lost children.
+ * and adds their lost children and the rows of their dropped inputs. Until the deployment has left
+ * format version 1, a leader of that release can follow, so each leader repeats it.
  */
 final class RiskBackfill {
   private static final int PAGE_SIZE = 256;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** Release 0.2.0 wrote an empty value, and indexed no dropped input. */
+  private static final byte[] COMPLETION_VALUE = {1};
+
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final WorkflowStore store;
 
   /** {@code nextKey} is empty after the last page. */
-  private record Page(Map<ByteString, RollbackRecord> recordsByKey, ByteString nextKey) {}
+  private static final class Page {
+    final Map<ByteString, RollbackRecord> recordsByKey = new LinkedHashMap<>();
+    final List<Map.Entry<WorkflowKey, WorkflowInput>> droppedInputs = new ArrayList<>();
+    ByteString nextKey = ByteString.EMPTY;
+    int rowCount;
+    long byteCount;
+  }
 
   RiskBackfill(WorkflowStore store) {
     this.store = store;
@@ -44,7 +61,7 @@ final class RiskBackfill {
 
   void start() {
     continueAfterRead(
-        reader -> reader.get(getCompletionKey()) != null,
+        reader -> Arrays.equals(reader.get(getCompletionKey()), COMPLETION_VALUE),
         isComplete -> {
           if (!isComplete) {
             // The table's prefix alone is the key of the last sequence.
@@ -54,37 +71,55 @@ final class RiskBackfill {
   }
 
   private static Page readPage(KeyValueReader reader, byte[] startKey) {
-    Map<ByteString, RollbackRecord> recordsByKey = new LinkedHashMap<>();
-    List<byte[]> rowKeys = new ArrayList<>();
+    Page page = new Page();
     reader.scan(
         startKey,
         PartitionTable.ROLLBACK.startKey().buildPrefixEnd(),
         (rowKey, value) -> {
           RollbackRecord record = StoredRows.parseRow(RollbackRecord.parser(), value);
+          WorkflowRows rows = new WorkflowRows(reader, getWorkflowKey(rowKey, record));
           if (!record.hasAttemptCount()) {
-            WorkflowRows rows = new WorkflowRows(reader, getWorkflowKey(rowKey, record));
-            recordsByKey.put(ByteString.copyFrom(rowKey), addLostChildren(rows, record));
+            page.recordsByKey.put(ByteString.copyFrom(rowKey), addLostChildren(rows, record));
           }
-          rowKeys.add(rowKey);
-          return rowKeys.size() < PAGE_SIZE;
+          record.getInputsList().forEach(input -> addDroppedInput(page, rows, input.getInputId()));
+          page.byteCount += value.length;
+          if (++page.rowCount >= PAGE_SIZE || page.byteCount >= MAX_PAGE_BYTES) {
+            page.nextKey = ByteString.copyFrom(KeyBuilder.getSuccessor(rowKey));
+          }
+          return page.nextKey.isEmpty();
         });
-    boolean isLast = rowKeys.size() < PAGE_SIZE;
-    return new Page(
-        recordsByKey,
-        isLast
-            ? ByteString.EMPTY
-            : ByteString.copyFrom(KeyBuilder.getSuccessor(rowKeys.getLast())));
+    return page;
+  }
+
+  private static void addDroppedInput(Page page, WorkflowRows rows, String inputId) {
+    if (!InputIds.isChainRequest(inputId) || rows.findLateSignal(inputId) != null) {
+      return;
+    }
+    for (InputOccurrence occurrence : rows.readInputOccurrences(inputId)) {
+      WorkflowInput input =
+          occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
+              ? rows.findInput(occurrence.getTransitionId(), inputId)
+              : null;
+      if (input != null && ReportIndexer.isDropped(input)) {
+        page.droppedInputs.add(Map.entry(rows.getKey(), input));
+        page.byteCount += input.getSerializedSize();
+        return;
+      }
+    }
   }
 
   private void indexRecordsFrom(byte[] startKey) {
     continueAfterRead(
         reader -> readPage(reader, startKey),
         page -> {
-          page.recordsByKey().forEach((key, record) -> writeRows(key.toByteArray(), record));
-          if (page.nextKey().isEmpty()) {
-            store.getSession().put(getCompletionKey(), new byte[0]);
-          } else {
-            indexRecordsFrom(page.nextKey().toByteArray());
+          page.recordsByKey.forEach((key, record) -> writeRows(key.toByteArray(), record));
+          page.droppedInputs.forEach(
+              row -> ReportIndexer.writeInputRow(store.getSession(), row.getKey(), row.getValue()));
+          if (!page.nextKey.isEmpty()) {
+            indexRecordsFrom(page.nextKey.toByteArray());
+          } else if (store.getContext().getDirectory().getFormatVersion()
+              > FormatVersions.VERSION_1) {
+            store.getSession().put(getCompletionKey(), COMPLETION_VALUE);
           }
         });
   }

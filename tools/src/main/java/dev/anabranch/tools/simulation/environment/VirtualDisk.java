@@ -5,6 +5,7 @@ import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.ExtentLayout;
 import dev.anabranch.cluster.storage.ExtentReader;
 import dev.anabranch.cluster.storage.ExtentStore;
+import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
@@ -156,6 +158,18 @@ public final class VirtualDisk {
     resetRows(image.rows);
     isStoreCorrupt = false;
     isCorruptionReported = false;
+  }
+
+  /** Deletes the flushed rows that {@code keyFilter} selects. Call it while no process runs. */
+  public int deleteRows(Predicate<byte[]> keyFilter) {
+    List<byte[]> keys = new ArrayList<>();
+    RowTree rows = rowVersions.getLast();
+    rows.scan(new byte[] {0}, new byte[] {-1}, (key, _) -> !keyFilter.test(key) || keys.add(key));
+    for (byte[] key : keys) {
+      rows = rows.deleteRange(key, KeyBuilder.getSuccessor(key));
+    }
+    resetRows(rows);
+    return keys.size();
   }
 
   /** Deletes the content. Call it while no process runs. */
