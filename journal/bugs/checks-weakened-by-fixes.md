@@ -8,7 +8,6 @@
 | `ReturningNodeTest.nodesOfASecondFoundingHaltWhenTheyReachTheSite` | It clears the site's records of leaders and entries, because it founds the site twice on purpose. Before, it passed only while no terms collided | Not possible while a second founding is; `isolatedEmptyFoundersFoundNoSecondSite` is expected to fail |
 | 15 scenario classes about orphans and unconfirmed messages, and the simulator seeds divisible by 3 | They run with `reconciliation.confirm-messages: false`, because the default no longer has their precondition. `UnconfirmedMessageScenarioTest` and the other seeds cover the default | Not needed while earlier releases and namespaces of two sites reach that code |
 | `SingleEffectInvariant`, `UpdateOrderInvariant` | The first allows a parent's signal once more at the child that replaces an orphan. The second exempts the cases that are known issues | Fix those |
-| The random simulator | Its heartbeat details are too small for `HeartbeatPurge` | Send larger ones |
 
 ## Restored for the default of restarted disks
 
@@ -20,6 +19,15 @@
 | `OldCopyCasesTest.siteOnCopiesStillShowsAStrandedTail` | It restarts at once again |
 | `PartialOutage` | With the default it also cuts the power of one site, of which a node stays down, and expects a failover |
 | `PeerObservationsTest`, `RecoveredIncarnationsTest` | The bounds of 800 ms and 2 s stay removed. They were no proof, and the setting requires `--restored` for every copy |
+
+## Restored for histories and heartbeats
+
+| Check | Now |
+| --- | --- |
+| `TransitionLedger` | The winning state must be the same without all removed heartbeat details, and so must each state that a later failover version continues |
+| The random simulator | Its heartbeat details are large enough for `HeartbeatPurge`, and `RandomSimulationTest` requires a purge. `HeartbeatPurgeTest` has three nodes per site, changes of leader, and restores |
+| `StableHistoryInvariant` | Unstored events are exempt only on pages that continue a worker's task, and eviction IDs only after a worker has received them |
+| `Recorder` | An event that a server marks as unstored fails the check, except while `upgrade` still runs an earlier release |
 
 ## Restored for orphans and late signals
 

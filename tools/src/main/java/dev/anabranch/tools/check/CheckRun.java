@@ -42,6 +42,7 @@ public final class CheckRun {
   private final List<Measurement> measurements = new ArrayList<>();
   private final Map<String, Long> counts = new LinkedHashMap<>();
   private final List<String> errors = new ArrayList<>();
+  private long excusedEventCount;
 
   CheckRun(Deployment deployment, CheckWorkload workload, long seed, ProgressLog log) {
     this.deployment = deployment;
@@ -147,6 +148,18 @@ public final class CheckRun {
   /** Creates a second namespace and fails it over, so the cluster must be a disposable one. */
   public void startExpiringWorkflows() throws IOException {
     workload.startExpiringWorkflows(waitForActiveSite(), WAIT_TIMEOUT);
+  }
+
+  /** Call it when no node runs a release before 0.3.0 any more. Those show unstored events. */
+  public void excuseUnstoredEvents() {
+    excusedEventCount = workload.getUnstoredEventCount();
+  }
+
+  void checkUnstoredEvents() {
+    long eventCount = workload.getUnstoredEventCount() - excusedEventCount;
+    if (eventCount > 0) {
+      addError("history reads showed " + eventCount + " events that were not stored");
+    }
   }
 
   Instant getStartTime() {

@@ -99,6 +99,7 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         run.runWorkloadFor(2_000);
         faults.injectFaults(run);
         finishWorkload(workload, run);
+        run.checkUnstoredEvents();
         return judgeRecord(name, collectRecord(workload, run, clockTolerance), run);
       } catch (IOException | StatusRuntimeException failure) {
         run.addError("the check could not finish: " + failure.getMessage());

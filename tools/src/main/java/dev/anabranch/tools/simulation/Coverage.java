@@ -76,6 +76,7 @@ public final class Coverage {
             .map(transition -> transition.getTransition().getParentId())
             .collect(Collectors.toSet());
     addCount("history.transitions", tree.getTransitions().size());
+    addCount("history.heartbeats-purged", tree.getPurgedHeartbeats().size());
     addCount("history.transitions-rolled-back", losers.size());
     addCount("history.forks", tree.getTransitions().size() - parentIds.size());
     countRecords("history.runs-lost", losers, TransitionRecord::hasRunStarted);

@@ -28,6 +28,7 @@ final class RandomSimulationTest {
           "failover.forced",
           "history.children",
           "history.forks",
+          "history.heartbeats-purged",
           "history.inputs-reinjected",
           "history.rebuilds",
           "history.resets",

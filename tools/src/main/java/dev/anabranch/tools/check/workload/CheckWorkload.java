@@ -100,6 +100,10 @@ public final class CheckWorkload implements AutoCloseable {
     return recorder.getObservations();
   }
 
+  public long getUnstoredEventCount() {
+    return recorder.getUnstoredEventCount();
+  }
+
   public Multiset<String> getUnexpectedErrors() {
     return traffic.getUnexpectedErrors();
   }

@@ -38,6 +38,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Turns the successful calls of clients and workers into observations. Thread-safe. */
 public final class Recorder {
@@ -48,11 +49,17 @@ public final class Recorder {
   private final Map<ByteString, StepDispatch> dispatchesByToken = new ConcurrentHashMap<>();
   private final Set<LogPosition> recordedConfirmations = ConcurrentHashMap.newKeySet();
   private final RunIndex runs = new RunIndex();
+  private final LongAdder unstoredEventCount = new LongAdder();
 
   private record LogPosition(int partitionIndex, long failoverVersion, long sequence) {}
 
   public List<Observation> getObservations() {
     return List.copyOf(observations);
+  }
+
+  /** Returns how many events a server marked as unstored. The observations omit them. */
+  long getUnstoredEventCount() {
+    return unstoredEventCount.sum();
   }
 
   RunIndex getRuns() {
@@ -179,6 +186,7 @@ public final class Recorder {
       storedCount = Math.max(0, storedCount - 2);
     }
     while (storedCount > 0 && events.get(storedCount - 1).getTaskId() == UNSTORED_TASK_ID) {
+      unstoredEventCount.increment();
       storedCount--;
     }
     ImmutableIntArray hashes =

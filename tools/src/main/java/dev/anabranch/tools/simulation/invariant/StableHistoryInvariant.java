@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.tools.simulation.client.CallRecord;
@@ -25,9 +26,11 @@ import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -44,6 +47,12 @@ final class StableHistoryInvariant implements Invariant {
   /** The last event of the page that returned each token, by site and token. */
   private final Map<List<Object>, HistoryEvent> lastEventsByToken = new HashMap<>();
 
+  /** The page tokens that continue the history of a worker's task. */
+  private final Set<ByteString> taskPageTokens = new HashSet<>();
+
+  /** The workflow IDs of the eviction tasks that workers have received. */
+  private final Set<String> evictionTokens = new HashSet<>();
+
   /** When each site last gave a worker a query of each workflow ID. */
   private final Table<String, String, Long> queryDispatchNanos = TreeBasedTable.create();
 
@@ -57,7 +66,7 @@ final class StableHistoryInvariant implements Invariant {
     if (call.request() instanceof GetWorkflowExecutionHistoryRequest request
         && call.response() instanceof GetWorkflowExecutionHistoryResponse page) {
       // The history of an eviction task belongs to no workflow.
-      if (!CacheEvictions.isEvictionToken(request.getExecution().getWorkflowId())) {
+      if (!evictionTokens.contains(request.getExecution().getWorkflowId())) {
         checkPage(call, request, page);
       }
     } else if (call.request() instanceof DescribeWorkflowExecutionRequest request
@@ -67,9 +76,9 @@ final class StableHistoryInvariant implements Invariant {
         && call.response() instanceof QueryWorkflowResponse answer) {
       checkQueryAnswer(call, request, TextPayloads.decodeText(answer.getQueryResult()));
     } else if (call.response() instanceof PollWorkflowTaskQueueResponse task) {
-      recordQueryDispatch(call, task);
+      recordTask(call, task);
     } else if (call.response() instanceof RespondWorkflowTaskCompletedResponse completion) {
-      recordQueryDispatch(call, completion.getWorkflowTask());
+      recordTask(call, completion.getWorkflowTask());
     }
   }
 
@@ -77,6 +86,10 @@ final class StableHistoryInvariant implements Invariant {
       CallRecord call,
       GetWorkflowExecutionHistoryRequest request,
       GetWorkflowExecutionHistoryResponse page) {
+    boolean continuesTask = taskPageTokens.contains(request.getNextPageToken());
+    if (continuesTask && !page.getNextPageToken().isEmpty()) {
+      taskPageTokens.add(page.getNextPageToken());
+    }
     List<HistoryEvent> events = new ArrayList<>(page.getHistory().getEventsList());
     if (events.isEmpty()) {
       return;
@@ -88,8 +101,7 @@ final class StableHistoryInvariant implements Invariant {
     if (!page.getNextPageToken().isEmpty()) {
       lastEventsByToken.put(List.of(call.site(), page.getNextPageToken()), events.getLast());
     }
-    boolean isFirstPage = request.getNextPageToken().isEmpty();
-    boolean isWhole = isFirstPage && page.getNextPageToken().isEmpty();
+    boolean isWhole = request.getNextPageToken().isEmpty() && page.getNextPageToken().isEmpty();
     WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
     String runId = request.getExecution().getRunId();
     List<RunEvent> candidateRuns = new ArrayList<>();
@@ -104,7 +116,7 @@ final class StableHistoryInvariant implements Invariant {
       candidateRuns.addAll(runs.values());
     }
     verify(
-        candidateRuns.stream().anyMatch(run -> containsEvents(run, events, isFirstPage, isWhole)),
+        candidateRuns.stream().anyMatch(run -> containsEvents(run, events, continuesTask, isWhole)),
         "%s returned events %s to %s of %s, which no branch that won during the call has",
         call.site(),
         events.getFirst().getEventId(),
@@ -171,10 +183,9 @@ final class StableHistoryInvariant implements Invariant {
   }
 
   private static boolean containsEvents(
-      RunEvent run, List<HistoryEvent> events, boolean isFirstPage, boolean isWhole) {
-    // A page token from a worker's task continues that task's history.
+      RunEvent run, List<HistoryEvent> events, boolean continuesTask, boolean isWhole) {
     List<HistoryEvent> storedEvents =
-        isFirstPage ? events : TransientEvents.removeTransientSuffix(run, events);
+        continuesTask ? TransientEvents.removeTransientSuffix(run, events) : events;
     if (storedEvents.isEmpty()) {
       return true;
     }
@@ -185,7 +196,13 @@ final class StableHistoryInvariant implements Invariant {
         && run.getHistory().subList(firstIndex, endIndex).equals(storedEvents);
   }
 
-  private void recordQueryDispatch(CallRecord call, PollWorkflowTaskQueueResponse task) {
+  private void recordTask(CallRecord call, PollWorkflowTaskQueueResponse task) {
+    if (!task.getNextPageToken().isEmpty()) {
+      taskPageTokens.add(task.getNextPageToken());
+    }
+    if (CacheEvictions.isEvictionToken(task.getWorkflowExecution().getWorkflowId())) {
+      evictionTokens.add(task.getWorkflowExecution().getWorkflowId());
+    }
     if (task.hasQuery() || task.getQueriesCount() > 0) {
       queryDispatchNanos.put(
           task.getWorkflowExecution().getWorkflowId(), call.site(), call.endNanos());

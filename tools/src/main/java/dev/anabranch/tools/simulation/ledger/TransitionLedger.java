@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -107,35 +108,57 @@ public final class TransitionLedger {
     Row row =
         rowsByKey.computeIfAbsent(
             ByteString.copyFrom(key), _ -> new Row(content, addTransition(site, key, content)));
-    verify(
-        row.value().equals(content) || isOtherForm(row.transition(), parseTransition(content)),
-        "%s stores other content for %s",
-        site,
-        row.transition());
+    if (!row.value().equals(content)) {
+      Transition copy = parseTransition(content);
+      verify(
+          isOtherForm(row.transition(), copy),
+          "%s stores other content for %s",
+          site,
+          row.transition());
+      if (copy.getHeartbeatDetailsRemoved()) {
+        recordHeartbeatPurge(site, row.transition());
+      }
+    }
     return row.transition();
   }
 
   private static boolean isOtherForm(StoredTransition original, Transition copy) {
     Transition expected = original.getTransition();
     return copy.getHeartbeatDetailsRemoved()
-        ? copy.equals(HeartbeatDetails.removeDetails(expected)) && isSuperseded(original)
+        ? copy.equals(HeartbeatDetails.removeDetails(expected))
         : expected.equals(original.getTree().restoreParent(copy));
   }
 
-  /** Returns whether {@code heartbeat} has won, and the winning state does not depend on it. */
-  private static boolean isSuperseded(StoredTransition heartbeat) {
-    List<StoredTransition> branch = heartbeat.getTree().getWinningTip().getBranch();
+  private static void recordHeartbeatPurge(String site, StoredTransition heartbeat) {
+    WorkflowTree tree = heartbeat.getTree();
+    if (tree.getPurgedHeartbeats().add(heartbeat)) {
+      verify(
+          tree.getWinningTip().descendsFrom(heartbeat) && !needsPurgedDetails(tree.getWinningTip()),
+          "%s removes the details of %s, which the winning branch has not superseded",
+          site,
+          heartbeat);
+    }
+  }
+
+  /** Returns whether the state after {@code tip} depends on details that a site has removed. */
+  private static boolean needsPurgedDetails(StoredTransition tip) {
+    Set<StoredTransition> heartbeats = tip.getTree().getPurgedHeartbeats();
+    if (heartbeats.isEmpty()) {
+      return false;
+    }
     WorkflowState expected = WorkflowState.getDefaultInstance();
     WorkflowState actual = expected;
-    for (StoredTransition stored : branch) {
+    for (StoredTransition stored : tip.getBranch()) {
       Transition transition = stored.getTransition();
       expected = TransitionApplier.apply(expected, transition);
       actual =
           TransitionApplier.apply(
               actual,
-              stored.equals(heartbeat) ? HeartbeatDetails.removeDetails(transition) : transition);
+              heartbeats.contains(stored)
+                  ? HeartbeatDetails.removeDetails(transition)
+                  : transition);
     }
-    return branch.contains(heartbeat) && actual.equals(expected);
+    return !actual.equals(expected);
   }
 
   /**
@@ -190,6 +213,10 @@ public final class TransitionLedger {
     StoredTransition stored =
         new StoredTransition(tree, transition, parent, site, scheduler.getNowNanos());
     tree.addTransition(stored);
+    verify(
+        parent == null || parent.getVersion() == stored.getVersion() || !needsPurgedDetails(parent),
+        "%s continues a state whose heartbeat details a site has removed",
+        stored);
     return stored;
   }
 

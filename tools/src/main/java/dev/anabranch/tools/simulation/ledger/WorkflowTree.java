@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All transitions of one workflow ID, and each site's winning tip over time. */
 public final class WorkflowTree {
+  private final Set<StoredTransition> purgedHeartbeats = new LinkedHashSet<>();
   private final WorkflowKey key;
   private final int partitionIndex;
   private final NavigableMap<TransitionId, StoredTransition> transitions =
@@ -41,6 +43,11 @@ public final class WorkflowTree {
   WorkflowTree(WorkflowKey key, int partitionIndex) {
     this.key = key;
     this.partitionIndex = partitionIndex;
+  }
+
+  /** Returns the heartbeats whose details any site has removed. */
+  public Set<StoredTransition> getPurgedHeartbeats() {
+    return purgedHeartbeats;
   }
 
   public WorkflowKey getKey() {

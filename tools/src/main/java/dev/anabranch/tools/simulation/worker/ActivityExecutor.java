@@ -16,6 +16,9 @@ import java.time.Duration;
  * so no two executions have the same result.
  */
 final class ActivityExecutor {
+  /** Sites free superseded heartbeat details only from this size. */
+  private static final String DETAILS_PADDING = "0".repeat(256);
+
   private final WorkerContext context;
   private final String identity;
   private final ApiChannel channel;
@@ -75,7 +78,8 @@ final class ActivityExecutor {
             .setNamespace(context.getNamespace())
             .setTaskToken(task.getTaskToken())
             .setIdentity(identity)
-            .setDetails(TextPayloads.encodeText(Long.toString(context.scheduler().getNowNanos())))
+            .setDetails(
+                TextPayloads.encodeText(DETAILS_PADDING + context.scheduler().getNowNanos()))
             .build();
     var method = WorkflowServiceGrpc.getRecordActivityTaskHeartbeatMethod();
     channel.sendCall(method, request, ApiChannel.CALL_TIMEOUT);

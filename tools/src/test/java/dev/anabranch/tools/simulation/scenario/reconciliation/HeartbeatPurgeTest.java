@@ -8,6 +8,9 @@ import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.CommandType;
@@ -15,14 +18,27 @@ import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sites free the details of a heartbeat only when no branch can need them. */
 class HeartbeatPurgeTest extends ThreeSiteFixture {
   private static final String PADDING = "x".repeat(10_000);
 
-  private final ByteString taskToken = startActivity();
+  private static final ScenarioOptions THREE_NODES = OPTIONS.withNodesPerSite(3);
+
+  private final ByteString taskToken;
+
+  HeartbeatPurgeTest() {
+    super(THREE_NODES);
+    taskToken = startActivity();
+  }
 
   @Test
   void everySiteKeepsOnlyTheLastDetailsUntilTheActivityEnds() {
@@ -69,6 +85,50 @@ class HeartbeatPurgeTest extends ThreeSiteFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredSitesHaveTheLastDetails(boolean areAllSitesLost, @TempDir Path directory)
+      throws IOException {
+    List.of("first", "second", "saved").forEach(this::sendHeartbeat);
+    scenario.runFor(Duration.ofSeconds(20));
+    assertThat(countLargeTransitions(west)).isOne();
+    SimulatedBackup backup = new SimulatedBackup(directory);
+    backup.downloadFiles(west.getClient(), SimulatedBackup.openBackup(west.getClient()));
+    if (areAllSitesLost) {
+      scenario.loseAllSites();
+      backup.restoreSite(west, THREE_NODES, true);
+      for (SimulatedSite site : List.of(east, central)) {
+        site.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+        site.startNodes();
+      }
+    } else {
+      List.of("third", "last").forEach(this::sendHeartbeat);
+      scenario.runFor(Duration.ofSeconds(20));
+      backup.restoreSite(west, THREE_NODES, false);
+    }
+
+    scenario.runFor(Duration.ofMinutes(2));
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(getDetails(site)).isEqualTo((areAllSitesLost ? "saved" : "last") + PADDING);
+    }
+  }
+
+  @Test
+  void newLeaderHasTheLastDetails() {
+    for (SimulatedNode node : east.getNodes()) {
+      sendHeartbeat("first");
+      sendHeartbeat("before the failure of " + node.getNodeId());
+      scenario.runFor(Duration.ofSeconds(20));
+      node.getMachine().killProcess();
+      scenario.runFor(Duration.ofSeconds(10));
+
+      assertThat(getDetails(east)).isEqualTo("before the failure of " + node.getNodeId() + PADDING);
+      node.start();
+      scenario.runFor(Duration.ofSeconds(20));
+    }
+  }
+
   private ByteString startActivity() {
     startReplicated(AWAIT_RELEASE);
     Command.Builder command =
@@ -111,8 +171,13 @@ class HeartbeatPurgeTest extends ThreeSiteFixture {
   }
 
   private static long countLargeTransitions(SimulatedSite site) {
-    return readRows(site, PartitionTable.TRANSITION).stream()
-        .filter(row -> row.size() > PADDING.length())
-        .count();
+    return site.getNodes().stream()
+        .mapToLong(
+            node ->
+                readRows(node, PartitionTable.TRANSITION).stream()
+                    .filter(row -> row.size() > PADDING.length())
+                    .count())
+        .max()
+        .orElseThrow();
   }
 }
