@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import java.util.stream.Stream;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -73,9 +74,10 @@ public final class HeartbeatDetails {
     }
   }
 
+  /** A closed run keeps the details of the activities that it abandoned. */
   private static List<Long> listEndedActivityIds(WorkflowHead.Builder head, RunState run) {
     Set<Long> pendingIds =
-        run.getActivitiesList().stream()
+        Stream.concat(run.getActivitiesList().stream(), run.getAbandonedActivitiesList().stream())
             .map(PendingActivity::getScheduledEventId)
             .collect(Collectors.toSet());
     return head.getLastHeartbeatIdsMap().keySet().stream()

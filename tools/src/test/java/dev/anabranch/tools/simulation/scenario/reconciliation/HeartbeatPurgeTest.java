@@ -115,6 +115,22 @@ class HeartbeatPurgeTest extends ThreeSiteFixture {
   }
 
   @Test
+  void rebuiltSiteHasTheDetailsOfAnAbandonedActivity() {
+    List.of("first", "last").forEach(this::sendHeartbeat);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.runFor(Duration.ofSeconds(20));
+
+    west.killNodes();
+    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    west.startNodes();
+    scenario.runFor(Duration.ofMinutes(1));
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(getDetails(site)).isEqualTo("last" + PADDING);
+    }
+  }
+
+  @Test
   void newLeaderHasTheLastDetails() {
     for (SimulatedNode node : east.getNodes()) {
       sendHeartbeat("first");
