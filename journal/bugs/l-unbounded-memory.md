@@ -27,9 +27,10 @@ Found by reading: a tester (a model) listed the leads, and a developer (a model)
 - **Fix.** Both reserve memory as a reset does, until their commit.
 - **Test.** `ReopeningMemoryScenarioTest`. Both cases failed before.
 
-## Still open
+## Rejected updates
 
-| What grows | Test, expected to fail |
-| --- | --- |
-| The record of a switch has a description of each lost input and step of one workflow ID, in one row | `StoredWorkScenarioTest.switchDescribesALongTailInBoundedRows` |
-| A rejected update keeps its arguments on disk until its run is deleted | `HeartbeatStorageScenarioTest.rejectedUpdatesAreFreed` |
+- **Cause.** An admission is a transition, which kept the update's arguments until its run was deleted, and a rejected update counts towards no limit.
+- **Fix.** Arguments of 256 bytes or more are freed like [superseded heartbeat details](b-5-superseded-heartbeats.md), once every site has the rejection.
+- **Test.** `HeartbeatStorageScenarioTest.rejectedUpdatesAreFreed`, which was expected to fail; `HeartbeatPurgeTest.onlyTheArgumentsOfARejectedUpdateAreFreed`; `TransitionLedger` in every seed.
+- **What remains.** The transitions themselves stay, as do those of heartbeats and retries, because each is the parent of the next. A limit on their number would fail what Temporal runs.
+  `HeartbeatStorageScenarioTest.smallHeartbeatsAreFreed` is expected to fail.

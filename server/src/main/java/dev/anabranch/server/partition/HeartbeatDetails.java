@@ -1,6 +1,5 @@
 package dev.anabranch.server.partition;
 
-import java.util.stream.Stream;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the stored heartbeats whose details no later state contains. The head names the last large
@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
  */
 public final class HeartbeatDetails {
   /** Smaller details take about as much space as the rest of their transition. */
-  private static final int MIN_TRACKED_BYTES = 256;
+  static final int MIN_TRACKED_BYTES = 256;
 
   private HeartbeatDetails() {}
 
@@ -55,15 +55,31 @@ public final class HeartbeatDetails {
     return supersededIds;
   }
 
-  /** Returns {@code transition}, which has one heartbeat, without the details of that. */
+  /**
+   * Returns {@code transition} without the details of its one heartbeat or, if it has none, without
+   * the {@link RejectedArguments} of its one admission.
+   */
   public static Transition removeDetails(Transition transition) {
     Transition.Builder builder = transition.toBuilder().setHeartbeatDetailsRemoved(true);
+    boolean hasHeartbeat = hasHeartbeat(transition);
     for (TransitionRecord.Builder record : builder.getRecordsBuilderList()) {
       if (record.hasActivityHeartbeatRecorded()) {
         record.getActivityHeartbeatRecordedBuilder().clearDetails();
+      } else if (record.hasUpdateAdmitted() && !hasHeartbeat) {
+        record
+            .getUpdateAdmittedBuilder()
+            .getRequestBuilder()
+            .getInputBuilder()
+            .clearHeader()
+            .clearArgs();
       }
     }
     return builder.build();
+  }
+
+  static boolean hasHeartbeat(Transition transition) {
+    return transition.getRecordsList().stream()
+        .anyMatch(TransitionRecord::hasActivityHeartbeatRecorded);
   }
 
   private static void removeHeartbeat(

@@ -122,6 +122,8 @@ public final class WorkflowWriter {
     if (context.getDirectory().getFormatVersion() >= FormatVersions.VERSION_3) {
       HeartbeatDetails.trackTransition(entry.getHeadBuilder(), transition, after.getRun())
           .forEach(id -> heartbeatHandler.handleHeartbeat(entry.getKey(), transition.getId(), id));
+      RejectedArguments.trackTransition(entry.getHeadBuilder(), transition, after.getRun())
+          .forEach(id -> heartbeatHandler.handleHeartbeat(entry.getKey(), transition.getId(), id));
     }
     writeCheckpointIfDue(entry);
     boolean startsSegment =
@@ -147,7 +149,7 @@ public final class WorkflowWriter {
   void replaceState(WorkflowEntry entry, WorkflowState state, List<RunChange> runChanges) {
     WorkflowState before = entry.getState();
     entry.setState(state, RecentEvents.EMPTY);
-    entry.getHeadBuilder().clearLastHeartbeatIds();
+    entry.getHeadBuilder().clearLastHeartbeatIds().clearAdmissionIds();
     timers.resetRow(entry);
     heads.writeHead(entry);
     publishChange(entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));

@@ -20,6 +20,7 @@ import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.HistoryPages;
 import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
@@ -173,7 +174,14 @@ final class Workload {
               .sendCall(getListWorkflowExecutionsMethod(), requests.createList(), ATTEMPT_TIMEOUT);
       case UPDATE -> {
         String name = random.nextInt(4) == 0 ? Commands.REJECTED_UPDATE_NAME : "amend";
-        sendWrite(getUpdateWorkflowExecutionMethod(), requests.createUpdate(workflowId, name));
+        var update = requests.createUpdate(workflowId, name).toBuilder();
+        // Sites free the arguments of a rejected update only from this size.
+        update
+            .getRequestBuilder()
+            .getInputBuilder()
+            .getHeaderBuilder()
+            .putFields("padding", TextPayloads.encodeText("0".repeat(256)).getPayloads(0));
+        sendWrite(getUpdateWorkflowExecutionMethod(), update.build());
       }
       case CANCEL ->
           sendWrite(getRequestCancelWorkflowExecutionMethod(), requests.createCancel(workflowId));

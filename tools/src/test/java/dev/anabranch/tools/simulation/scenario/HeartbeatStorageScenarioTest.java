@@ -24,6 +24,22 @@ final class HeartbeatStorageScenarioTest extends MemoryFixture {
 
   @Test
   void supersededDetailsAreFreed() {
+    sendHeartbeats(100, DETAIL_BYTES);
+
+    assertThat(countStoredBytes()).isLessThan(20L * DETAIL_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The transition of each heartbeat stays on disk until its run is deleted",
+      withExceptions = AssertionError.class)
+  void smallHeartbeatsAreFreed() {
+    sendHeartbeats(2_000, 1);
+
+    assertThat(countStoredBytes()).isLessThan(50_000);
+  }
+
+  private void sendHeartbeats(int heartbeatCount, int detailBytes) {
     String queueName = OversizedHistoryScenarioTest.QUEUE_NAME;
     ManualTasks.startWorkflow(scenario, "shipment", queueName);
     ManualTasks.completeTask(
@@ -35,26 +51,20 @@ final class HeartbeatStorageScenarioTest extends MemoryFixture {
     var task =
         east.getClient().call(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build());
 
-    for (int index = 0; index < 100; index++) {
+    for (int index = 0; index < heartbeatCount; index++) {
       east.getClient()
           .call(
               WorkflowServiceGrpc.getRecordActivityTaskHeartbeatMethod(),
               RecordActivityTaskHeartbeatRequest.newBuilder()
                   .setNamespace(Scenario.NAMESPACE)
                   .setTaskToken(task.getTaskToken())
-                  .setDetails(TextPayloads.encodeText(index + "x".repeat(DETAIL_BYTES)))
+                  .setDetails(TextPayloads.encodeText(index + "x".repeat(detailBytes)))
                   .build());
     }
     scenario.runFor(Duration.ofMinutes(10));
-
-    assertThat(countStoredBytes()).isLessThan(20L * DETAIL_BYTES);
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A rejected update stays on disk until its run is deleted, and counts towards no limit",
-      withExceptions = AssertionError.class)
   void rejectedUpdatesAreFreed() {
     east.startWorker();
     east.getClient().startWorkflow("shipment", new Step.AwaitSignal("release"));

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Commands;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
@@ -128,6 +131,29 @@ class HeartbeatPurgeTest extends ThreeSiteFixture {
     for (SimulatedSite site : scenario.getSites()) {
       assertThat(getDetails(site)).isEqualTo("last" + PADDING);
     }
+  }
+
+  @Test
+  void onlyTheArgumentsOfARejectedUpdateAreFreed() {
+    east.startWorker();
+    east.getClient().startWorkflow("updated", AWAIT_RELEASE);
+    for (String name : List.of(Commands.REJECTED_UPDATE_NAME, "amend")) {
+      var update = scenario.getRequests().createUpdate("updated", name).toBuilder();
+      update
+          .getRequestBuilder()
+          .getInputBuilder()
+          .getHeaderBuilder()
+          .putFields("padding", TextPayloads.encodeText(PADDING).getPayloads(0));
+      east.getClient().call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update.build());
+    }
+
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(scenario.getLedger().getTree("updated").getPurgedHeartbeats())
+        .flatMap(StoredTransition::getRecords)
+        .filteredOn(TransitionRecord::hasUpdateAdmitted)
+        .map(record -> record.getUpdateAdmitted().getRequest().getInput().getName())
+        .containsExactly(Commands.REJECTED_UPDATE_NAME);
   }
 
   @Test
