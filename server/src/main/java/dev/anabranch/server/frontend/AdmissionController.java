@@ -82,7 +82,8 @@ final class AdmissionController {
         method.isLongPoll() ? MAX_LONG_POLL_BYTES : priority.getShare(MAX_REQUEST_BYTES));
     if (priority == CallPriority.START) {
       overloadDetector.checkStart(namespace.getId(), expectedQueues);
-    } else if (WAKING_REQUEST_PARSERS.contains(method.requestParser())) {
+    }
+    if (WAKING_REQUEST_PARSERS.contains(method.requestParser())) {
       overloadDetector.checkSignal(namespace.getId());
     }
     int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);

@@ -1,7 +1,12 @@
 package dev.anabranch.server.frontend;
 
+import com.google.protobuf.Parser;
 import dev.anabranch.server.workflow.WorkflowMethod;
-import dev.anabranch.server.workflow.WorkflowMethods;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.util.Set;
 
 /**
  * The order in which calls are refused under load: work that adds load before work that ends it.
@@ -11,6 +16,13 @@ enum CallPriority {
   CLIENT(60),
   TASK_RESULT(100);
 
+  private static final Set<Parser<?>> START_REQUEST_PARSERS =
+      Set.of(
+          StartWorkflowExecutionRequest.parser(),
+          SignalWithStartWorkflowExecutionRequest.parser(),
+          ExecuteMultiOperationRequest.parser(),
+          StartActivityExecutionRequest.parser());
+
   private final int capacityPercent;
 
   CallPriority(int capacityPercent) {
@@ -18,7 +30,7 @@ enum CallPriority {
   }
 
   static CallPriority forMethod(WorkflowMethod<?, ?> method) {
-    if (method.equals(WorkflowMethods.START) || method.equals(WorkflowMethods.SIGNAL_WITH_START)) {
+    if (START_REQUEST_PARSERS.contains(method.requestParser())) {
       return START;
     }
     return method.isTaskResult() ? TASK_RESULT : CLIENT;

@@ -12,7 +12,9 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.IntervalMean;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,6 +127,22 @@ class AdmissionControllerTest {
     clock.advanceTime(Duration.ofMillis(500));
     assertThat(admitUntilRefused(namespace, START)).isEqualTo(5);
     admitCall(namespace, "any", SIGNAL);
+  }
+
+  @Test
+  void updateWithStartAndStandaloneActivitiesCountAsStarts() {
+    NamespaceRecord.Builder namespace = createNamespace("limited");
+    namespace.getSettingsBuilder().putData(NamespaceLimits.START_RATE_KEY, "10");
+    var updateWithStart =
+        WorkflowMethod.forGrpcMethod(
+            WorkflowServiceGrpc.getExecuteMultiOperationMethod(), CallKind.CLIENT_WRITE);
+    var startActivity =
+        WorkflowMethod.forGrpcMethod(
+            WorkflowServiceGrpc.getStartActivityExecutionMethod(), CallKind.CLIENT_WRITE);
+
+    assertThat(admitUntilRefused(namespace.build(), updateWithStart)).isEqualTo(10);
+    clock.advanceTime(Duration.ofMillis(500));
+    assertThat(admitUntilRefused(namespace.build(), startActivity)).isEqualTo(5);
   }
 
   @Test

@@ -1,0 +1,8 @@
+# Update-with-start was not limited as a start
+
+- **Found by** an independent tester (a model).
+- **Symptom.** With a limit of 2 starts per second, 100 update-with-start calls started 100 runs in 2 s.
+- **Cause.** Admission named only two methods as starts.
+- **Fix.** Update-with-start and the start of a standalone activity count too, for the rate limit and under overload.
+- **Test.** `AdmissionControllerTest.updateWithStartAndStandaloneActivitiesCountAsStarts`.
+- **Cost.** As with signal-with-start, a call counts also if its workflow is running, and so does each repetition of a waiting call.
