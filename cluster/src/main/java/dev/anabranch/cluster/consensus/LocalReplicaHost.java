@@ -137,6 +137,11 @@ public final class LocalReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public void markUnreplicated() {
+    host.writeAheadLog().markUnreplicated();
+  }
+
+  @Override
   public boolean acceptsDataLoss() {
     return host.options().acceptsDataLoss();
   }

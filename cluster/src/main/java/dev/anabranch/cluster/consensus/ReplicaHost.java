@@ -37,6 +37,9 @@ public interface ReplicaHost extends AutoCloseable {
    */
   CompletableFuture<Void> recreateGroup(GroupId group);
 
+  /** Says that the site keeps one replica per partition, whatever this node's options say. */
+  void markUnreplicated();
+
   /** Returns whether the node was started with {@code --accept-data-loss}. */
   boolean acceptsDataLoss();
 

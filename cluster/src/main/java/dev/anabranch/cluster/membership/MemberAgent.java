@@ -343,6 +343,9 @@ final class MemberAgent {
   }
 
   private void adoptState(SiteState state) {
+    if (state.getReplicaCount() == 1) {
+      replicaHost.markUnreplicated();
+    }
     view.updateState(state);
     replicaHost.getFoundingFilter().setFoundingId(state.getFoundingId());
     stateFile.writeState(state);

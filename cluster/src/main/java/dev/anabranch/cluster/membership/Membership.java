@@ -12,6 +12,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.SetMemberStateRequest;
+import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
 import dev.anabranch.protocol.membership.TakeOverRequest;
 import java.io.IOException;
@@ -68,6 +69,15 @@ public final class Membership {
     }
     transport.register(MembershipMethods.TAKE_OVER, (_, request) -> takeOverGroup(request));
     MembershipMetrics.registerGauges(runtime.getMeterRegistry(), view, replicaHost);
+  }
+
+  /**
+   * Returns the replica count with which the site was founded, or {@code configuredCount} if {@code
+   * disk} has no site state. Blocks.
+   */
+  public static int readReplicaCount(Disk disk, int configuredCount) throws IOException {
+    SiteState state = SiteStateFile.readState(disk);
+    return state == null ? configuredCount : state.getReplicaCount();
   }
 
   public GroupRouter getRouter() {

@@ -20,12 +20,24 @@ final class SiteStateFile {
   private final Executor writer;
 
   SiteStateFile(NodeRuntime runtime, Disk disk) {
-    this.file = new ValueFile(disk, "membership/site-state", FORMAT_VERSION);
+    this.file = openFile(disk);
     this.writer = runtime.createSerialExecutor("membership-writer");
   }
 
   /** Blocks. Returns null if there is no intact copy. */
   @Nullable SiteState readState() throws IOException {
+    return readState(file);
+  }
+
+  static @Nullable SiteState readState(Disk disk) throws IOException {
+    return readState(openFile(disk));
+  }
+
+  private static ValueFile openFile(Disk disk) {
+    return new ValueFile(disk, "membership/site-state", FORMAT_VERSION);
+  }
+
+  private static @Nullable SiteState readState(ValueFile file) throws IOException {
     try {
       byte[] value = file.readValue();
       return value == null ? null : SiteState.parseFrom(value);

@@ -40,13 +40,14 @@ public final class WriteAheadLog implements AutoCloseable {
   private final int segmentBytes;
   private final SegmentArchive archive;
   private final LastSegmentFile lastSegmentFile;
-  private final @Nullable EndPositionFile endPositionFile;
+  private final Disk disk;
   private final Executor writeExecutor;
   private final Executor archiveExecutor;
   private final Timer syncTimer;
   private final Counter writtenBytes;
   private final AtomicLong unsyncedBytes = new AtomicLong();
   private volatile long durablePosition;
+  private volatile boolean isUnreplicated;
 
   private final Object queueLock = new Object();
   private Batch nextBatch = new Batch();
@@ -55,17 +56,19 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private final Object writerLock = new Object();
   private SegmentWriter writer;
+  private @Nullable EndPositionFile endPositionFile;
   private boolean isStopped;
 
   private WriteAheadLog(
       NodeRuntime runtime,
+      Disk disk,
       int segmentBytes,
       SegmentArchive archive,
       LastSegmentFile lastSegmentFile,
       @Nullable EndPositionFile endPositionFile,
       SegmentWriter writer) {
     this.runtime = runtime;
-
+    this.disk = disk;
     this.segmentBytes = segmentBytes;
     this.archive = archive;
     this.lastSegmentFile = lastSegmentFile;
@@ -98,7 +101,12 @@ public final class WriteAheadLog implements AutoCloseable {
     EndPositionFile endPositionFile =
         isUnreplicated ? EndPositionFile.create(disk, writer.getEndPosition()) : null;
     return new WriteAheadLog(
-        runtime, segmentBytes, archive, lastSegmentFile, endPositionFile, writer);
+        runtime, disk, segmentBytes, archive, lastSegmentFile, endPositionFile, writer);
+  }
+
+  /** Keeps an {@link EndPositionFile} from the next batch on. */
+  public void markUnreplicated() {
+    isUnreplicated = true;
   }
 
   /** Queues {@code payload} for the next {@link #sync} and returns its position. */
@@ -184,7 +192,7 @@ public final class WriteAheadLog implements AutoCloseable {
   public void close() {
     synchronized (writerLock) {
       isStopped = true;
-      try (endPositionFile) {
+      try (EndPositionFile _ = endPositionFile) {
         writer.close();
       } catch (IOException exception) {
         throw new UncheckedIOException("cannot close the write-ahead log", exception);
@@ -230,6 +238,8 @@ public final class WriteAheadLog implements AutoCloseable {
     writer.sync();
     if (endPositionFile != null) {
       endPositionFile.writePosition(writer.getEndPosition());
+    } else if (isUnreplicated) {
+      endPositionFile = EndPositionFile.create(disk, writer.getEndPosition());
     }
     durablePosition = writer.getEndPosition();
     unsyncedBytes.addAndGet(-payloadBytes);

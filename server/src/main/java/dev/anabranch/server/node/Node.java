@@ -77,13 +77,14 @@ public final class Node implements AutoCloseable {
     NodeRuntime runtime = environment.runtime();
     controlLoop = runtime.getControlLoop();
     transport = new PeerTransport(config.getNodeId(), runtime, environment.network());
+    int replicaCount = Membership.readReplicaCount(environment.disk(), config.replicas());
     replicaHost =
         LocalReplicaHost.open(
             runtime,
             environment.disk(),
             environment.store(),
             transport,
-            environment.consensusOptions().withUnreplicated(config.replicas() == 1),
+            environment.consensusOptions().withUnreplicated(replicaCount == 1),
             this::getDeploymentFormat);
     membership =
         new Membership(
