@@ -47,6 +47,7 @@ final class Replica {
   private final StateTransfer transfer;
   private final ReplicatedLog replicatedLog;
   private final SessionController sessions;
+  private final CommitStallDetector stallDetector = new CommitStallDetector();
   private boolean isQueued;
   private boolean isBeforeProposal;
   private boolean isClosed;
@@ -123,6 +124,8 @@ final class Replica {
     sessions.handleTick();
     applier.handleTick(tickNumber);
     log.handleTick();
+    stallDetector.handleTick(
+        replicatedLog.canPropose(), replicatedLog.getCommitIndex(), log.getLastIndex());
     publishStatus();
     requestCycle();
   }
@@ -379,6 +382,7 @@ final class Replica {
         replicatedLog.getLaggingMembers(),
         isCatchingUp(),
         getAppliedIndex(),
+        stallDetector.isStalled(),
         replicatedLog.findElectionWait().orElse(null));
   }
 

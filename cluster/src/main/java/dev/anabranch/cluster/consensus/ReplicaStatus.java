@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param laggingMembers on the leader, the members that are unreachable, recovering or far behind
  * @param recovering whether the replica has yet to catch up since it started, is copying the state,
  *     or is suspended
+ * @param commitStalled whether this leader takes several seconds to commit an entry
  * @param electionWait set on a voter that has had no leader for several seconds
  */
 public record ReplicaStatus(
@@ -25,4 +26,5 @@ public record ReplicaStatus(
     List<NodeId> laggingMembers,
     boolean recovering,
     long appliedIndex,
+    boolean commitStalled,
     @Nullable ElectionWait electionWait) {}

@@ -279,9 +279,12 @@ final class MemberAgent {
           status.group().kind() == GroupKind.GLOBAL_METADATA
               && status.leader() != null
               && !status.recovering();
-      // A leader on a blocked loop cannot resign. Without a report, its namespaces fail over.
+      // A leader on a blocked loop cannot resign, and one that needs a hung disk would be elected
+      // again. Without a report, its namespaces fail over.
       boolean isLeader =
-          router.isLeader(status.group()) && !probe.isBlocked(replicaHost.getLoop(status.group()));
+          router.isLeader(status.group())
+              && !status.commitStalled()
+              && !probe.isBlocked(replicaHost.getLoop(status.group()));
       if (isLeader || followsGlobalLeader) {
         request.addReports(
             GroupReport.newBuilder()

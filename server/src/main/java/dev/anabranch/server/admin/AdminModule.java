@@ -118,7 +118,8 @@ public final class AdminModule {
     String localSite = topology.getLocalNode().site();
     List<CompletableFuture<List<String>>> waits = new ArrayList<>();
     if (response.getUnavailablePartitionsCount() > 0
-        || response.getRole() == SiteRole.SITE_ROLE_UNCONFIRMED) {
+        || response.getRole() == SiteRole.SITE_ROLE_UNCONFIRMED
+        || response.getLagsList().stream().anyMatch(lag -> !lag.getReachable())) {
       waits.add(membership.describeElectionWaits(localSite));
     }
     if (response.getRecoveringPartitionCount() > 0) {

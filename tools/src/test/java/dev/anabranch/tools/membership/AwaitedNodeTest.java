@@ -8,11 +8,13 @@ import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,6 +79,101 @@ final class AwaitedNodeTest {
         .asString()
         .contains("Waiting for " + awaitedNode);
     verifyFailover();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void failsOverIfSomePartitionsNeedAHungDisk(int deadNodeIndex) {
+    startScenario(FIVE_NODES);
+    runWorkflows(east, "before");
+    List<SimulatedNode> nodes = listNodesWithoutMetadata(east);
+    SimulatedNode hungNode = nodes.get(1 - deadNodeIndex);
+
+    nodes.get(deadNodeIndex).getMachine().cutPower();
+    scenario.runFor(Duration.ofSeconds(10));
+    hungNode.getMachine().getDisk().setSyncLatency(Duration.ofMinutes(2));
+    for (int index = 0; index < 150; index++) {
+      scenario.runFor(Duration.ofMillis(200));
+      var request =
+          scenario
+              .getRequests()
+              .createStart("blocked" + index, scenario.getScripts().registerScript(List.of()));
+      var _ =
+          east.getClient()
+              .getChannel()
+              .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), request, WAIT_TIME);
+    }
+    hungNode.getMachine().getDisk().healFaults();
+
+    verifyFailover();
+  }
+
+  @Test
+  void siteOfTwoNodesWaitsForAnOperatorIfOneDiskIsEmpty() {
+    startScenario(
+        ScenarioOptions.DEFAULT
+            .withSites(List.of("east"))
+            .withNodesPerSite(2)
+            .withConfigValue("replicas", 3));
+    runWorkflows(east, "before");
+    SimulatedNode node = east.getNodes().getLast();
+
+    node.getMachine().killProcess();
+    node.getMachine().getDisk().wipe();
+    node.start();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(node.isReady()).isFalse();
+    node.getMachine().killProcess();
+    node.startAcceptingDataLoss();
+    runWorkflows(east, "after");
+    assertThat(east.getClient().listRuns()).hasSize(40);
+    scenario.finish();
+  }
+
+  @Test
+  void globalGroupWaitsForTheSiteThatFailedLast() {
+    startScenario(ScenarioOptions.DEFAULT.withNodesPerSite(1).withAutomaticFailover(true));
+    SimulatedSite west = scenario.getSite("west");
+    NetworkFault isolation = west.isolate();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    east.killNodes();
+    isolation.heal();
+    scenario.runFor(WAIT_TIME);
+
+    var description = west.getClient().describeNamespace();
+    assertThat(description.getNamespace().getFailoversList()).isEmpty();
+    assertThat(description.getNodeWaitsList())
+        .anySatisfy(
+            wait -> assertThat(wait).contains("global metadata group", "Waiting for east-1"));
+    east.startNodes();
+    scenario.runFor(WAIT_TIME);
+    String activeSite = west.getClient().describeNamespace().getNamespace().getActiveSite();
+    runWorkflows(scenario.getSite(activeSite), "after");
+    scenario.finish();
+  }
+
+  @Test
+  void partitionsWaitForTheNodeThatFailedLast() {
+    startScenario(ScenarioOptions.DEFAULT.withSites(List.of("east")));
+    SimulatedNode absentNode = east.getNodes().getFirst();
+    SimulatedNode failedNode = east.getNodes().getLast();
+    absentNode.getMachine().pauseProcess();
+    scenario.runFor(Duration.ofSeconds(8));
+
+    failedNode.getMachine().killProcess();
+    absentNode.getMachine().resumeProcess();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(absentNode.findNode().getReplicaHost().getStatuses())
+        .allSatisfy(
+            status ->
+                assertThat(status.electionWait().silentVoters())
+                    .containsExactly(failedNode.getNodeId()));
+    failedNode.start();
+    runWorkflows(east, "after");
+    scenario.finish();
   }
 
   @Test
@@ -185,6 +282,13 @@ final class AwaitedNodeTest {
    * Cuts the power of the two nodes without a metadata replica. Returns the one that stays down.
    */
   private String blockSomePartitions(SimulatedSite site) {
+    List<SimulatedNode> nodes = listNodesWithoutMetadata(site);
+    nodes.forEach(node -> node.getMachine().cutPower());
+    nodes.getFirst().start();
+    return nodes.getLast().getNodeId().name();
+  }
+
+  private static List<SimulatedNode> listNodesWithoutMetadata(SimulatedSite site) {
     List<SimulatedNode> nodes =
         site.getNodes().stream()
             .filter(
@@ -195,9 +299,7 @@ final class AwaitedNodeTest {
                         .allMatch(GroupKind.PARTITION::equals))
             .toList();
     assertThat(nodes).hasSize(2);
-    nodes.forEach(node -> node.getMachine().cutPower());
-    nodes.getFirst().start();
-    return nodes.getLast().getNodeId().name();
+    return nodes;
   }
 
   private void verifyFailover() {

@@ -79,6 +79,7 @@ final class InvariantMonitorTest {
             List.of(),
             false,
             0,
+            false,
             null));
   }
 

@@ -165,6 +165,27 @@ class GlobalElectionScopeTest {
   }
 
   @Test
+  void onlySiteWaitsAfterARestartUntilAnAppendedSiteHasStarted() {
+    ScenarioOptions options = ScenarioOptions.DEFAULT.withSites(List.of("east"));
+    ScenarioOptions extended = options.withSites(List.of("east", "west"));
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+
+    east.killNodes();
+    east.getNodes().forEach(node -> node.setConfig(extended.createConfig(node.getNodeId())));
+    east.startNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(east.getClient().describeNamespace().getWritablePartitionCount()).isZero();
+    scenario.addSite(extended);
+    east.getClient().awaitActive();
+    east.startWorker();
+    east.getClient().signalWorkflow("shipment", "arrived");
+    east.getClient().awaitResult("shipment");
+  }
+
+  @Test
   void onlyVoterResumesAfterARestartWhileAnotherSiteIsALearner() {
     ScenarioOptions options =
         ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1);
