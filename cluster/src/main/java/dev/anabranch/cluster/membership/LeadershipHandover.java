@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Transfers every group that this node leads to another voter, before the node stops. */
+/** Transfers every group that this node leads to another voter. */
 final class LeadershipHandover {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
 
@@ -40,13 +40,18 @@ final class LeadershipHandover {
     return finished;
   }
 
-  /** Rounds go on until the node stops, because it can still win an election. */
-  private void runRounds() {
+  /** Makes one attempt for each group. Call it on the loop. */
+  void startTransfers() {
     for (ReplicaStatus status : replicaHost.getStatuses()) {
       if (view.getLocalNode().equals(status.leader())) {
         startTransfer(status);
       }
     }
+  }
+
+  /** Rounds go on until the node stops, because it can still win an election. */
+  private void runRounds() {
+    startTransfers();
     if (transferringGroups.isEmpty()) {
       finished.complete(null);
     }

@@ -56,6 +56,7 @@ final class MemberAgent {
   private final ClusterView view;
   private final SiteStateFile stateFile;
   private final GlobalFounding globalFounding;
+  private final ControllerLink controllerLink;
   private final NodeId localNode;
   private final NodeClock clock;
   private final PerformanceProbe probe;
@@ -88,6 +89,7 @@ final class MemberAgent {
     this.stateFile = stateFile;
     this.localNode = options.localNode();
     this.globalFounding = new GlobalFounding(runtime, transport, view, options.restore());
+    this.controllerLink = new ControllerLink(runtime, transport, replicaHost, view);
     SiteState storedState = stateFile.readState();
     if (storedState != null) {
       if (!storedState.getFounding() && storedState.getFoundingId() == 0) {
@@ -146,12 +148,14 @@ final class MemberAgent {
   }
 
   /**
-   * Returns whether this node is cut off from its site. Missing responses alone can mean an
-   * election, and failed pings alone that some peers have died.
+   * Returns whether this node is cut off from its site or its controller. Missing responses alone
+   * can mean an election, and failed pings alone that some peers have died.
    */
   boolean isDisconnected() {
-    return probe.arePeersUnreachable()
-        && clock.getMonotonicNanos() - lastRemoteResponseNanos > DISCONNECTION_TIMEOUT.toNanos();
+    return controllerLink.isCut()
+        || (probe.arePeersUnreachable()
+            && clock.getMonotonicNanos() - lastRemoteResponseNanos
+                > DISCONNECTION_TIMEOUT.toNanos());
   }
 
   GlobalFounding getGlobalFounding() {
@@ -177,6 +181,7 @@ final class MemberAgent {
     ReplicaStatus globalStatus = view.findReplicaStatus(GroupId.GLOBAL_METADATA);
     return DescribeSiteResponse.newBuilder()
         .setFormed(formed)
+        .setReachesController(controllerLink.isEstablished())
         .setGlobalLearner(globalStatus != null && globalStatus.learners().contains(localNode))
         .addAllAbandonedSites(view.listAbandonedSites())
         .setState(
@@ -254,7 +259,10 @@ final class MemberAgent {
         loop,
         (response, failure) -> {
           if (failure == null) {
+            controllerLink.recordResponse();
             applyResponse(response);
+          } else {
+            controllerLink.recordFailure();
           }
           finished.complete(null);
         });

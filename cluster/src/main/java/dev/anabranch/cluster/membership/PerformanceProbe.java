@@ -1,6 +1,8 @@
 package dev.anabranch.cluster.membership;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.protobuf.Empty;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.runtime.EventLoop;
@@ -31,11 +33,15 @@ final class PerformanceProbe {
 
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(225).toNanos();
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PING_RETRY_DELAY = Duration.ofMillis(500);
 
   /** The first reply ends the sample, as in a commit, so one slow peer does not affect it. */
   private static final int PINGED_PEER_COUNT = 2;
 
   private static final int MAX_UNANSWERED_ROUND_COUNT = 4;
+
+  /** A peer is unreachable after this many consecutive failures, of which each starts the next. */
+  private static final int MAX_FAILED_PING_COUNT = 2;
 
   /** A new process is slow until its code is compiled, which needs the load. About 30 s. */
   private static final int WARM_UP_ROUND_COUNT = 170;
@@ -58,6 +64,7 @@ final class PerformanceProbe {
   private final Queue<CallCount> callCounts = EvictingQueue.create(LatencyWindow.SAMPLE_COUNT);
   private final AtomicInteger unansweredRoundCount = new AtomicInteger();
   private final Map<EventLoop, Long> waitStartNanosByLoop = new ConcurrentHashMap<>();
+  private final Multiset<NodeId> failedPingCounts = TreeMultiset.create();
   private long roundCount;
 
   PerformanceProbe(
@@ -116,6 +123,11 @@ final class PerformanceProbe {
         .setCallsPerSecond((callCounter.getAsLong() - oldest.count()) / elapsedSeconds)
         .setUtilization(runtime.getUtilization())
         .setForeignUtilization(runtime.getForeignUtilization())
+        .addAllUnreachablePeers(
+            failedPingCounts.elementSet().stream()
+                .filter(peer -> failedPingCounts.count(peer) >= MAX_FAILED_PING_COUNT)
+                .map(NodeId::name)
+                .toList())
         .build();
   }
 
@@ -157,11 +169,39 @@ final class PerformanceProbe {
     unansweredRoundCount.incrementAndGet();
     for (int index = 0; index < PINGED_PEER_COUNT; index++) {
       NodeId peer = peers.remove(runtime.getRandom().nextInt(peers.size()));
-      Futures.runOnSuccess(
-          transport
-              .call(peer, MembershipMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT)
-              .thenRun(endSample),
-          () -> unansweredRoundCount.set(0));
+      CompletableFuture<Empty> ping = sendPing(peer);
+      Futures.runOnSuccess(ping.thenRun(endSample), () -> unansweredRoundCount.set(0));
+      Futures.handleOutcome(
+          ping,
+          runtime.getControlLoop(),
+          (_, failure) -> {
+            if (failure != null && !failedPingCounts.contains(peer)) {
+              recordFailedPing(peer);
+            }
+          });
     }
+  }
+
+  /** Pings {@code peer} again until it answers or no longer serves. */
+  private void recordFailedPing(NodeId peer) {
+    failedPingCounts.add(peer);
+    EventLoop loop = runtime.getControlLoop();
+    loop.schedule(
+        PING_RETRY_DELAY,
+        () ->
+            Futures.handleOutcome(
+                sendPing(peer),
+                loop,
+                (_, failure) -> {
+                  if (failure != null && topology.getServingNodes().contains(peer)) {
+                    recordFailedPing(peer);
+                  } else {
+                    failedPingCounts.setCount(peer, 0);
+                  }
+                }));
+  }
+
+  private CompletableFuture<Empty> sendPing(NodeId peer) {
+    return transport.call(peer, MembershipMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT);
   }
 }

@@ -43,6 +43,7 @@ final class SlowNodeDetector {
       new Backoff(Duration.ofSeconds(15), Duration.ofMinutes(32));
 
   private static final Duration PROBATION_TIME = Duration.ofMinutes(10);
+  private static final Duration MIN_PEER_UPTIME = Duration.ofSeconds(5);
   private static final int MIN_PEER_COUNT = 2;
 
   /** Evictions stop when one member in this many, or one of a smaller site, does not serve. */
@@ -90,8 +91,15 @@ final class SlowNodeDetector {
   private SlowNode decideEviction(SiteState state, SlowNode node) {
     String name = node.getName();
     Optional<PeerComparison> comparison = compareWithPeers(state, name);
+    List<String> unreachablePeers = listUnreachablePeers(state, name);
     SlowResource resource =
-        comparison.map(PeerComparison::findSlowResource).orElse(SlowResource.SLOW_RESOURCE_NONE);
+        comparison
+            .map(
+                peers ->
+                    unreachablePeers.isEmpty()
+                        ? peers.findSlowResource()
+                        : SlowResource.SLOW_RESOURCE_NETWORK)
+            .orElse(SlowResource.SLOW_RESOURCE_NONE);
     boolean isSlow = resource != SlowResource.SLOW_RESOURCE_NONE;
     if (hasHeldFor(gapStartNanos, name, !isSlow, MAX_CONFIRMATION_GAP)) {
       conditionStartNanos.remove(name);
@@ -105,7 +113,9 @@ final class SlowNodeDetector {
         "Evicting node {} for {}: {}",
         name,
         resource,
-        comparison.orElseThrow().describeLatencies());
+        unreachablePeers.isEmpty()
+            ? comparison.orElseThrow().describeLatencies()
+            : "it cannot reach " + unreachablePeers);
     return node.toBuilder()
         .setResource(resource)
         .setEvictionCount(node.getEvictionCount() + 1)
@@ -115,9 +125,10 @@ final class SlowNodeDetector {
   private SlowNode decideRecovery(SiteState state, SlowNode node) {
     String name = node.getName();
     boolean hasRecovered =
-        compareWithPeers(state, name)
-            .filter(peers -> peers.hasRecovered(node.getResource()))
-            .isPresent();
+        listUnreachablePeers(state, name).isEmpty()
+            && compareWithPeers(state, name)
+                .filter(peers -> peers.hasRecovered(node.getResource()))
+                .isPresent();
     Duration recoveryTime = RECOVERY_BACKOFF.getDelay(node.getEvictionCount());
     if (hasHeldFor(conditionStartNanos, name, hasRecovered, recoveryTime)) {
       LOG.info("Node {} serves again after {} s of normal latency", name, recoveryTime.toSeconds());
@@ -127,6 +138,18 @@ final class SlowNodeDetector {
       return node;
     }
     return node.toBuilder().clearResource().build();
+  }
+
+  /**
+   * No call is relayed, so only one end of a cut link can serve. A peer that has only just returned
+   * can still be listed from its absence.
+   */
+  private List<String> listUnreachablePeers(SiteState state, String name) {
+    return tracker.findPerformance(name).stream()
+        .flatMap(performance -> performance.getUnreachablePeersList().stream())
+        .filter(peer -> tracker.isAvailableFor(peer, MIN_PEER_UPTIME))
+        .filter(peer -> !SiteStates.isEvicted(state, peer))
+        .toList();
   }
 
   private boolean canEvict(SiteState state) {

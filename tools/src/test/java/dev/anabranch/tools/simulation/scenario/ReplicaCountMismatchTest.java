@@ -57,7 +57,9 @@ class ReplicaCountMismatchTest {
     node.getMachine().killProcess();
     node.getMachine().getDisk().wipe();
     node.setConfig(
-        ONE_SITE.withConfigValue("replicas", configuredReplicaCount).createConfig(node.getNodeId()));
+        ONE_SITE
+            .withConfigValue("replicas", configuredReplicaCount)
+            .createConfig(node.getNodeId()));
     node.start();
     scenario.runFor(Duration.ofSeconds(20));
     assertThat(node.findNode().getReplicaHost().getStatuses()).isNotEmpty();

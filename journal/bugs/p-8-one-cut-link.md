@@ -1,0 +1,11 @@
+# One cut link inside a site made partitions unwritable (p-8)
+
+- **Found by** an independent tester (a model).
+- **Symptom.** A node that could not reach the metadata leader kept its partitions through the third node, but had no lease. They accepted no write, or the namespace failed over.
+  With any other cut pair, calls at one end failed for the partitions of the other. All nodes stayed ready.
+- **Cause.** No call is relayed, and nothing took one end of the link out of service.
+- **Fix.** Nodes report the peers that fail their pings, and the metadata leader evicts one end like a slow node. A node whose heartbeats fail while a peer's succeed fails its
+  readiness checks, and hands over its leaders (`ControllerLink`).
+- **Test.** `CutLinkTest`. Its six cases failed before.
+- **Rejected.** Relaying calls through a third node. Task offers and deliveries would need it too.
+- **Remaining.** The limit on evictions applies: a site of fewer than ten nodes evicts none while another node is down or evicted. Calls that a client still sends to the node out of service can fail.

@@ -1,0 +1,83 @@
+package dev.anabranch.tools.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One link between two nodes of the active site is cut. Node 0 leads the site's metadata. */
+final class CutLinkTest {
+  private static final int WORKFLOW_COUNT = 12;
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, 1, false",
+    "3, 2, 0, true",
+    "3, 1, 2, false",
+    "3, 1, 2, true",
+    "5, 0, 4, false",
+    "5, 3, 4, false"
+  })
+  void oneEndLeavesServiceAndTheOtherNodesServeEveryPartition(
+      int nodeCount, int sourceIndex, int targetIndex, boolean isOneWay) {
+    Scenario scenario =
+        Scenario.start(
+            ScenarioOptions.DEFAULT
+                .withNodesPerSite(nodeCount)
+                .withPartitionCount(6)
+                .withAutomaticFailover(true));
+    SimulatedSite east = scenario.getSite("east");
+    east.getNodes().forEach(SimulatedNode::enableHealthChecks);
+    east.startWorker();
+    scenario.runFor(Duration.ofSeconds(15));
+    SimulatedNode source = east.getNodes().get(sourceIndex);
+    SimulatedNode target = east.getNodes().get(targetIndex);
+
+    scenario.getNetwork().cutRoutes(Route.matchOneWay(source.getNodeId(), target.getNodeId()));
+    if (!isOneWay) {
+      scenario.getNetwork().cutRoutes(Route.matchOneWay(target.getNodeId(), source.getNodeId()));
+    }
+
+    for (int seconds : List.of(10, 40)) {
+      scenario.runFor(Duration.ofSeconds(seconds));
+      assertThat(east.getNodes())
+          .filteredOn(node -> !isHealthy(node))
+          .singleElement()
+          .isIn(source, target);
+      east.getNodes().stream()
+          .filter(CutLinkTest::isHealthy)
+          .forEach(node -> runWorkflows(scenario, node, "after-" + seconds));
+    }
+    assertThat(east.getClient().describeNamespace().getNamespace().getFailoversList()).isEmpty();
+    scenario.healFaults();
+    scenario.waitUntil(
+        "all nodes serve", () -> east.getNodes().stream().allMatch(CutLinkTest::isHealthy));
+    scenario.finish();
+  }
+
+  private static boolean isHealthy(SimulatedNode node) {
+    return node.findNode().getMembership().isHealthy();
+  }
+
+  private static void runWorkflows(Scenario scenario, SimulatedNode node, String prefix) {
+    var client =
+        new ScenarioClient(
+            scenario.getContext(Scenario.NAMESPACE),
+            node.getDirectAddress().openChannel(CallHeaders.JAVA_SDK));
+    for (int index = 0; index < WORKFLOW_COUNT; index++) {
+      String workflowId = prefix + "-" + node.getNodeId().name() + "-" + index;
+      client.startWorkflow(workflowId, Step.runActivity());
+      client.awaitResult(workflowId);
+    }
+  }
+}
