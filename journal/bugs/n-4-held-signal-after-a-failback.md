@@ -24,3 +24,4 @@ exempts only a task whose worker sent a closing command.
 **No fix for the rest:** If the winner closes the run in the task that has the update, no task can have the update alone: the workflow
 is deterministic, and would close again. The signal is then either late or in the same task, where SDKs handle events first. Neither an Admitted
 event nor an earlier sequencing ID replays in the Python SDK (h-leads, g-1). The signal is delivered, because a late one has no effect at all.
+`HeldInputScenarioTest.closingRunGetsTheUpdateBeforeTheSignal` is an expected failure.

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
@@ -213,6 +214,22 @@ class HeldInputScenarioTest extends PaymentFixture {
     completeTask(central, pollWorkflowTask(central));
 
     finishScenario();
+    assertThat(listInputsAndResults(central)).endsWith(UPDATE, SIGNAL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a refused close, one task has the update and the signal",
+      withExceptions = AssertionError.class)
+  void closingRunGetsTheUpdateBeforeTheSignal() {
+    runUpdate();
+    sendSignal(east, "note");
+    forkAndHeal();
+    PollWorkflowTaskQueueResponse task = pollWorkflowTask(central);
+    catchApiException(() -> completeTask(central, task, createCompletion()));
+
+    completeTask(central, pollWorkflowTask(central), createCompletion());
+
     assertThat(listInputsAndResults(central)).endsWith(UPDATE, SIGNAL);
   }
 
