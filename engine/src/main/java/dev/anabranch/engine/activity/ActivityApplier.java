@@ -46,6 +46,18 @@ public final class ActivityApplier {
     run.setLastStepKey(stepKey).addActivities(activity);
   }
 
+  /**
+   * Adds the task queue of the activity that was just scheduled to its step key, and to later ones.
+   */
+  public static void addTaskQueueToStepKey(RunState.Builder run) {
+    int index = run.getActivitiesCount() - 1;
+    PendingActivity activity = run.getActivities(index);
+    Hasher hasher = Fingerprints.createHasher().putLong(activity.getStepKey());
+    String queueName = activity.getAttributes().getTaskQueue().getName();
+    long stepKey = Fingerprints.putString(hasher, queueName).hash().asLong();
+    run.setLastStepKey(stepKey).setActivities(index, activity.toBuilder().setStepKey(stepKey));
+  }
+
   public static void applyCancelRequested(RunState.Builder run, HistoryEvent event) {
     long scheduledEventId =
         event.getActivityTaskCancelRequestedEventAttributes().getScheduledEventId();

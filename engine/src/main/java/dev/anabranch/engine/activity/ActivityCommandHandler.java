@@ -13,6 +13,7 @@ import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.CommandContext;
 import dev.anabranch.engine.task.CommandException;
 import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -63,10 +64,15 @@ public final class ActivityCommandHandler {
     if (command.hasInput()) {
       attributes.setInput(command.getInput());
     }
+    String runQueueName = decision.getRun().getStart().getTaskQueue().getName();
     return decision.appendEvent(
         context
             .createEvent(EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
-            .setActivityTaskScheduledEventAttributes(attributes));
+            .setActivityTaskScheduledEventAttributes(attributes),
+        TransitionRecord.newBuilder()
+            .setStepKeyHasTaskQueue(
+                !attributes.getTaskQueue().getName().equals(runQueueName)
+                    && decision.getContext().formatVersion() >= FormatVersions.VERSION_3));
   }
 
   /** Cancels the activity at once if no attempt is running. Otherwise a heartbeat tells it. */

@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Ends a pending activity with the result, failure or timeout that a losing branch saved for the
  * same step.
  *
- * <p>Equal step keys mean the same run and the same sequence of activity types and inputs up to
- * this step. A key occurs once per run, so a result is salvaged by position at most once on a
- * branch. For the types that the namespace names, equal input keys suffice.
+ * <p>Equal step keys mean the same run and the same sequence of activity types, inputs and task
+ * queues up to this step. A key occurs once per run, so a result is salvaged by position at most
+ * once on a branch. For the types that the namespace names, equal input keys suffice.
  */
 public final class SalvageHandler {
   private static final long MIN_POSTPONEMENT_MILLIS = 500;

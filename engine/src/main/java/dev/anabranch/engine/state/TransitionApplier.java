@@ -161,6 +161,9 @@ public final class TransitionApplier {
               "Workflow %s has a record of a kind that this release does not know"
                   .formatted(state.getWorkflowId()));
     }
+    if (record.getStepKeyHasTaskQueue()) {
+      ActivityApplier.addTaskQueueToStepKey(getRunBuilder());
+    }
   }
 
   private void applyReceipts(TransitionRecord record) {

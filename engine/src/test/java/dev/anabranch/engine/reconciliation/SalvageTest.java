@@ -60,6 +60,22 @@ class SalvageTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"maersk", "msc"})
+  void salvagesAStepAndItsSuccessorsOnlyOnTheSameTaskQueue(String queueName) {
+    TestBranch winner = loser.fork();
+    loser.completeTask(
+        scheduleActivity("book", command -> command.getTaskQueueBuilder().setName("maersk")));
+    loser.completeActivity(loser.startActivity(5), "booked");
+    runStep(loser, "confirm");
+
+    winner.completeTask(
+        scheduleActivity("book", command -> command.getTaskQueueBuilder().setName(queueName)),
+        scheduleActivity("confirm"));
+
+    assertThat(winner.salvageFrom(loser)).isEqualTo(queueName.equals("maersk") ? 2 : 0);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void salvagesTheFailureThatLedToACompensation(boolean isTimeout) {
     TestBranch winner = loser.fork();
