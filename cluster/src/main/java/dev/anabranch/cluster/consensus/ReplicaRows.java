@@ -19,9 +19,12 @@ import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.protocol.consensus.TransferProgress;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -29,6 +32,8 @@ import java.util.function.Function;
  * in the same batch as the {@link AppliedState} that describes it.
  */
 final class ReplicaRows {
+  private static final long MAX_LISTED_VALUE_BYTES = 16 << 20;
+
   private static final KeySpace APPLIED_STATES = new KeySpace(0);
 
   private final KeyValueStore store;
@@ -117,12 +122,36 @@ final class ReplicaRows {
   StateChunk readChunk(ChunkRequest request) {
     int maxBytes = Math.clamp(request.getMaxBytes(), 1, TransferPacer.MAX_CHUNK_BYTES);
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      return readChunk(snapshot, request.getStartKey(), maxBytes);
+      return readChunk(
+          snapshot, request.getStartKey(), maxBytes, Set.copyOf(request.getStoredKeysList()));
     }
+  }
+
+  /** Lists the keys of the rows from {@code startKey} on, up to a limit. It blocks. */
+  List<ByteString> listKeys(ByteString startKey) {
+    List<ByteString> keys = new ArrayList<>();
+    var keyBytes = new AtomicLong();
+    var valueBytes = new AtomicLong();
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      keySpace.scanFrom(
+          snapshot,
+          startKey.toByteArray(),
+          (key, value) -> {
+            keys.add(ByteString.copyFrom(key));
+            return keyBytes.addAndGet(key.length) < TransferPacer.MAX_CHUNK_BYTES
+                && valueBytes.addAndGet(value.length) < MAX_LISTED_VALUE_BYTES;
+          });
+    }
+    return keys;
   }
 
   /** Reads rows from {@code startKey} on, stopping after {@code maxBytes}. */
   StateChunk readChunk(KeyValueReader snapshot, ByteString startKey, int maxBytes) {
+    return readChunk(snapshot, startKey, maxBytes, Set.of());
+  }
+
+  private StateChunk readChunk(
+      KeyValueReader snapshot, ByteString startKey, int maxBytes, Set<ByteString> omittedKeys) {
     var writes = new WriteBatch();
     StateChunk.Builder chunk =
         StateChunk.newBuilder()
@@ -136,7 +165,9 @@ final class ReplicaRows {
             chunk.setLast(false).setNextKey(ByteString.copyFrom(key));
             return false;
           }
-          writes.put(key, value);
+          if (omittedKeys.isEmpty() || !omittedKeys.contains(ByteString.copyFrom(key))) {
+            writes.put(key, value);
+          }
           return true;
         });
     return chunk.setWrites(writes.drainEncoded()).build();

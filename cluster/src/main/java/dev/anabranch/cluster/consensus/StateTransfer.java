@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.raft.EntryIds;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
@@ -15,6 +16,7 @@ import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.protocol.consensus.TransferProgress;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * chunks in key order. Each chunk comes from the leader's state at that moment, and is used only if
  * that is not older than the local applied entry. Entries are blind writes, so replaying them over
  * a newer chunk converges: the rows are exact once the newest chunk's entry has been applied.
+ *
+ * <p>A row at or after the next key has come from the log, and is exact. A copy that cannot keep up
+ * with the writes lists such rows, and the leader omits them.
  *
  * <p>The leader therefore holds no snapshot and keeps no log for the transfer. The next key is
  * stored with each chunk, so a transfer survives a change of leader and a restart of either side.
@@ -148,7 +153,7 @@ final class StateTransfer implements ReplicatedState {
 
   private void fetchChunk(NodeId leader, TransferProgress progress) {
     step = Step.FETCHING;
-    ChunkRequest request =
+    ChunkRequest.Builder request =
         ChunkRequest.newBuilder()
             .setGroup(replica.getGroupId().getNumber())
             .setStartKey(progress.getNextKey())
@@ -156,11 +161,21 @@ final class StateTransfer implements ReplicatedState {
                 Math.clamp(
                     getDeficitBytes(),
                     host.transferPacer().getChunkBytes(),
-                    TransferPacer.MAX_CHUNK_BYTES))
-            .build();
+                    TransferPacer.MAX_CHUNK_BYTES));
+    CompletableFuture<List<ByteString>> storedKeys =
+        getDeficitBytes() >= TransferPacer.MAX_CHUNK_BYTES
+            ? replica.runBulkQuery(_ -> rows.listKeys(progress.getNextKey()))
+            : CompletableFuture.completedFuture(List.of());
     long fetchAttempt = attempt;
     Futures.handleOutcome(
-        host.transport().call(leader, FETCH_CHUNK, request, FETCH_TIMEOUT),
+        storedKeys.thenCompose(
+            keys ->
+                host.transport()
+                    .call(
+                        leader,
+                        FETCH_CHUNK,
+                        request.addAllStoredKeys(keys).build(),
+                        FETCH_TIMEOUT)),
         (chunk, failure) ->
             runOnLoop(fetchAttempt, () -> handleChunk(failure == null ? chunk : null)));
   }

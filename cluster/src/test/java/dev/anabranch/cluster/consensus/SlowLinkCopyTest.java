@@ -8,7 +8,6 @@ import dev.anabranch.tools.simulation.environment.Route;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of a group's rows over a link that delivers one chunk in 2 s. */
 class SlowLinkCopyTest {
@@ -22,9 +21,6 @@ class SlowLinkCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A copy also fetches the rows that are written ahead of its cursor, and never ends",
-      withExceptions = AssertionError.class)
   void finishesCopyWhileWritesOutpaceTheLink() {
     assertThat(finishesCopy(Duration.ofMillis(20))).isTrue();
   }
@@ -45,6 +41,8 @@ class SlowLinkCopyTest {
     cluster.startNode(ABSENT);
     cluster.getScheduler().runFor(Duration.ofSeconds(60));
 
-    return !cluster.findStatus(ABSENT, GROUP).orElseThrow().recovering();
+    boolean isFinished = !cluster.findStatus(ABSENT, GROUP).orElseThrow().recovering();
+    cluster.verifyConvergence();
+    return isFinished;
   }
 }
