@@ -1,5 +1,6 @@
 package dev.anabranch.engine.reconciliation;
 
+import dev.anabranch.engine.child.ChildModes;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
@@ -53,8 +54,13 @@ public final class ReinjectionHandler {
   public static boolean requiresHistory(WorkflowState state, WorkflowInput input) {
     RunState run = state.getRun();
     return input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
-        && run.getReopenable()
+        && canReopen(run)
         && ResetHandler.isResettable(run);
+  }
+
+  /** Like a parent, a schedule has acted on the close of its workflow, which is therefore final. */
+  public static boolean canReopen(RunState run) {
+    return run.getReopenable() && !ChildModes.isScheduledChain(run);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.anabranch.server.workflow;
 
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
@@ -98,7 +99,7 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
           TerminateWorkflowExecutionRequest _,
           UpdateWorkflowExecutionRequest _,
           PollWorkflowExecutionUpdateRequest _ ->
-          Runs.isOpen(currentRun) || currentRun.getReopenable();
+          Runs.isOpen(currentRun) || ReinjectionHandler.canReopen(currentRun);
       default -> false;
     };
   }

@@ -1,5 +1,12 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.time.Instant;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
@@ -139,6 +146,34 @@ final class StrandedScheduleEditTest {
 
     assertThatThrownBy(() -> west.call(WorkflowServiceGrpc.getUpdateScheduleMethod(), update))
         .hasMessageContaining("changed since the conflict token was read");
+  }
+
+  @Test
+  void strandedSignalDoesNotReopenAWorkflowBesideTheNextOne() {
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    schedule.getSpecBuilder().clearInterval();
+    setScript(scenario, schedule, new Step.AwaitSignal("release"));
+    createSchedule(scenario, schedule);
+    patchSchedule(east, createTrigger(Instant.EPOCH));
+    scenario.runFor(Duration.ofSeconds(1));
+    String workflowId = "shipment-" + Instant.EPOCH;
+    cutReplication();
+    east.signalWorkflow(workflowId, "quote");
+    west.failOverByForce();
+    scenario.getSite("west").startWorker();
+    west.signalWorkflow(workflowId, "release");
+    west.awaitResult(workflowId);
+    patchSchedule(west, createTrigger());
+
+    reconcileSites();
+
+    assertThat(west.listRuns())
+        .map(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_RUNNING, WORKFLOW_EXECUTION_STATUS_COMPLETED);
+    assertThat(west.listRollbacks())
+        .flatMap(RollbackRecord::getInputsList)
+        .map(RolledBackInput::getOutcome)
+        .containsExactly(InputOutcome.INPUT_OUTCOME_LATE);
   }
 
   private void cutReplication() {
