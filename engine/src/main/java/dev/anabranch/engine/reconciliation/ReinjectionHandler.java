@@ -1,11 +1,11 @@
 package dev.anabranch.engine.reconciliation;
 
-import dev.anabranch.engine.child.ChildModes;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.run.CancelHandler;

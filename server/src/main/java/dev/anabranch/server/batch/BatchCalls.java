@@ -9,9 +9,11 @@ import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.frontend.WorkflowRouter.Description;
 import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.visibility.ChainLister;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.LeaderCall;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
@@ -45,11 +47,13 @@ public final class BatchCalls {
 
   private final WorkflowRouter router;
   private final ServerCalls calls;
+  private final EffectConfirmations confirmations;
 
   /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
   public BatchCalls(WorkflowApi workflowApi, ServerCalls calls) {
     this.router = workflowApi.getRouter();
     this.calls = calls;
+    this.confirmations = new EffectConfirmations(workflowApi, calls);
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
     endpoint.register(START, this::createJob);
     endpoint.register(
@@ -62,6 +66,10 @@ public final class BatchCalls {
                 .readWorkflow(call.getKey())
                 .thenApply(snapshot -> BatchJobs.loadJob(snapshot.state().getRun()))
                 .thenApply(BatchJobs::describeBatch));
+  }
+
+  public JobStep createStep(ChainLister lister) {
+    return new BatchStep(calls, lister, confirmations);
   }
 
   public void registerCalls(ApiDispatcher api) {

@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
@@ -29,8 +30,9 @@ import org.slf4j.LoggerFactory;
  * One step of a batch operation: apply it to the next page of runs, and commit the position. The
  * request ID for a run depends only on the job and the workflow, so a repeated page has no second
  * effect. A call that is refused for now stays pending, and the next step repeats only that call.
+ * So does one whose effect can roll back, which is repeated only after a failover.
  */
-public final class BatchStep implements JobStep {
+final class BatchStep implements JobStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchStep.class);
   private static final double DEFAULT_OPERATIONS_PER_SECOND = 200;
   private static final int MAX_PAGE_SIZE = 100;
@@ -38,8 +40,10 @@ public final class BatchStep implements JobStep {
 
   private final ServerCalls calls;
   private final ChainLister lister;
+  private final EffectConfirmations confirmations;
 
-  public BatchStep(ServerCalls calls, ChainLister lister) {
+  BatchStep(ServerCalls calls, ChainLister lister, EffectConfirmations confirmations) {
+    this.confirmations = confirmations;
     this.lister = lister;
     this.calls = calls;
   }
@@ -55,19 +59,24 @@ public final class BatchStep implements JobStep {
                     Code.UNAVAILABLE, "The old site's progress of this batch is still arriving.");
               }
               update.getDecision().claimVersion();
-              return BatchJobs.loadOpenJob(update.getDecision().getRun());
+              return new Claim(
+                  BatchJobs.loadOpenJob(update.getDecision().getRun()),
+                  update.getDecision().getFailoverVersion());
             })
         .thenCompose(
-            job ->
-                processPage(job, calls.getNamespace(key.namespaceId()))
+            claim ->
+                processPage(claim, calls.getNamespace(key.namespaceId()))
                     .thenComposeAsync(
                         progress ->
                             partition.updateWorkflow(
-                                key, update -> saveProgress(update.getDecision(), job, progress)),
+                                key,
+                                update ->
+                                    saveProgress(update.getDecision(), claim.job(), progress)),
                         partition.getSession().getLoop()));
   }
 
-  private CompletableFuture<BatchProgress> processPage(Job job, NamespaceRecord namespace) {
+  private CompletableFuture<BatchProgress> processPage(Claim claim, NamespaceRecord namespace) {
+    Job job = claim.job();
     StartBatchOperationRequest batch = job.definition().getBatch();
     BatchProgress progress = job.progress().getBatch();
     if (!batch.getNamespace().equals(namespace.getName())) {
@@ -102,7 +111,7 @@ public final class BatchStep implements JobStep {
                         job.definition().getDerivesIdsFromWorkflow(),
                         initialized,
                         getPageSize(batch))
-                    .thenCompose(page -> applyToPage(job, initialized, page)))
+                    .thenCompose(page -> applyToPage(claim, initialized, page)))
         .exceptionally(
             failure -> {
               String cause = ServerCalls.requirePermanentFailure(failure).getMessage();
@@ -112,12 +121,48 @@ public final class BatchStep implements JobStep {
   }
 
   private CompletableFuture<BatchProgress> applyToPage(
-      Job job, BatchProgress progress, BatchTargets.Page page) {
+      Claim claim, BatchProgress progress, BatchTargets.Page page) {
     return Futures.collectAll(
             page.targets().stream()
-                .map(target -> applyToTarget(job, target, progress.getMaxStartTimeMillis()))
+                .map(target -> processTarget(claim, target, progress.getMaxStartTimeMillis()))
                 .toList())
-        .thenApply(outcomes -> addPage(progress, page, outcomes));
+        .thenApply(results -> addPage(progress, page, results));
+  }
+
+  private CompletableFuture<Result> processTarget(
+      Claim claim, BatchTarget target, long cutoffMillis) {
+    if (target.hasAwaitedId()
+        && target.getAwaitedId().getFailoverVersion() == claim.failoverVersion()) {
+      return checkEffect(claim.job(), target);
+    }
+    BatchTarget.Builder applied = target.toBuilder().clearAwaitedId();
+    applied.getAwaitedIdBuilder().setFailoverVersion(claim.failoverVersion());
+    return applyToTarget(claim.job(), target, cutoffMillis)
+        .thenCompose(
+            outcome ->
+                outcome == Outcome.COMPLETED && EffectConfirmations.isRequired(claim.job())
+                    ? checkEffect(claim.job(), applied.build())
+                    : CompletableFuture.completedFuture(new Result(target, outcome)));
+  }
+
+  private CompletableFuture<Result> checkEffect(Job job, BatchTarget target) {
+    return confirmations
+        .checkEffect(
+            job.definition().getBatch().getNamespace(),
+            target.getExecution().getWorkflowId(),
+            target.getAwaitedId())
+        .thenApply(
+            id ->
+                new Result(
+                    target.toBuilder().setAwaitedId(id).build(),
+                    id.equals(TransitionIds.NONE) ? Outcome.COMPLETED : Outcome.PENDING))
+        .exceptionally(
+            failure ->
+                new Result(
+                    target,
+                    ServerCalls.isPermanentFailure(Futures.requireApiException(failure))
+                        ? Outcome.FAILED
+                        : Outcome.PENDING));
   }
 
   /** As in Temporal, a run that is gone counts as completed. */
@@ -179,13 +224,13 @@ public final class BatchStep implements JobStep {
   }
 
   private static BatchProgress addPage(
-      BatchProgress progress, BatchTargets.Page page, List<Outcome> outcomes) {
+      BatchProgress progress, BatchTargets.Page page, List<Result> results) {
     BatchProgress.Builder next = progress.toBuilder().clearPendingTargets();
-    for (int index = 0; index < outcomes.size(); index++) {
-      switch (outcomes.get(index)) {
+    for (Result result : results) {
+      switch (result.outcome()) {
         case COMPLETED -> next.setCompletedCount(next.getCompletedCount() + 1);
         case FAILED -> next.setFailedCount(next.getFailedCount() + 1);
-        case PENDING -> next.addPendingTargets(page.targets().get(index));
+        case PENDING -> next.addPendingTargets(result.target());
       }
     }
     if (page.isLast() && next.getPendingTargetsCount() == 0) {
@@ -228,6 +273,11 @@ public final class BatchStep implements JobStep {
     float rate = batch.getMaxOperationsPerSecond();
     return rate > 0 ? Math.clamp(rate, 0.001, 10_000) : DEFAULT_OPERATIONS_PER_SECOND;
   }
+
+  /** The job as a step has read it, and the failover version under which that step runs. */
+  private record Claim(Job job, long failoverVersion) {}
+
+  private record Result(BatchTarget target, Outcome outcome) {}
 
   private enum Outcome {
     COMPLETED,

@@ -72,6 +72,9 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
    * its workflow ID, and the current chain of that ID started after {@code cutoffMillis}.
    */
   CompletableFuture<BatchTarget> resolveTarget(BatchTarget target, long cutoffMillis) {
+    if (batch.hasResetOperation() && !batch.getVisibilityQuery().isEmpty() && !target.getIsOpen()) {
+      return checkNotReplaced(target.getExecution(), cutoffMillis).thenApply(_ -> target);
+    }
     if (!target.getExecution().getRunId().isEmpty()) {
       return completedFuture(target);
     }
@@ -88,6 +91,39 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
                           }
                           return createTarget(run);
                         }));
+  }
+
+  /**
+   * Fails with {@code NOT_FOUND} if {@code run} has closed since {@code cutoffMillis} and another
+   * run is open. The query did not select that one, and a reset would terminate it.
+   */
+  private CompletableFuture<?> checkNotReplaced(WorkflowExecution run, long cutoffMillis) {
+    return calls
+        .describeRun(batch.getNamespace(), run)
+        .thenCompose(
+            selected ->
+                Times.toMillis(selected.getWorkflowExecutionInfo().getCloseTime()) <= cutoffMillis
+                    ? completedFuture(false)
+                    : hasOtherOpenRun(run))
+        .thenAccept(
+            isReplaced -> {
+              if (isReplaced) {
+                throw Errors.createNotFound(
+                    "The open run of the workflow does not match the query.");
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> hasOtherOpenRun(WorkflowExecution run) {
+    return calls
+        .describeRun(batch.getNamespace(), run.toBuilder().clearRunId().build())
+        .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo)
+        .thenApply(current -> !current.hasCloseTime() && !current.getExecution().equals(run))
+        .exceptionally(
+            failure -> {
+              ServerCalls.requirePermanentFailure(failure);
+              return false;
+            });
   }
 
   private CompletableFuture<Boolean> isLaterChain(WorkflowExecutionInfo run, long cutoffMillis) {

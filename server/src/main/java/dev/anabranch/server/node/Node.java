@@ -20,7 +20,6 @@ import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.backup.SnapshotService;
 import dev.anabranch.server.batch.BatchCalls;
 import dev.anabranch.server.batch.BatchJobs;
-import dev.anabranch.server.batch.BatchStep;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.console.ConsoleGateway;
 import dev.anabranch.server.control.ControlCalls;
@@ -203,13 +202,14 @@ public final class Node implements AutoCloseable {
         new ScheduleCalls(
             directory, workflowApi, calls, clock, config.reconciliation().confirmMessages());
     schedules.registerCalls(api);
-    new BatchCalls(workflowApi, calls).registerCalls(api);
+    BatchCalls batches = new BatchCalls(workflowApi, calls);
+    batches.registerCalls(api);
     new StandaloneActivityCalls(workflowApi, calls).registerCalls(api);
     Function<JobType, JobStep> steps =
         type ->
             switch (type) {
               case SCHEDULE -> schedules.createStep();
-              case BATCH -> new BatchStep(calls, lister);
+              case BATCH -> batches.createStep(lister);
             };
     partitionHost.attachService(partition -> new JobRunner(partition, clock, steps));
   }

@@ -1,10 +1,10 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;

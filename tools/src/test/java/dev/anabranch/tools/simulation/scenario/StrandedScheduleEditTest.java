@@ -1,12 +1,5 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.protocol.reconciliation.InputOutcome;
-import dev.anabranch.protocol.reconciliation.RolledBackInput;
-import dev.anabranch.protocol.reconciliation.RollbackRecord;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
-import java.time.Instant;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
@@ -18,22 +11,29 @@ import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.setScript;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.updateSchedule;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_FAILED;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.ScheduleActionResult;
 import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 /** East edits or runs a schedule while its replication is cut, and west takes over by force. */

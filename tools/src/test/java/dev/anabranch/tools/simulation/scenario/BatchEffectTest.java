@@ -1,0 +1,121 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
+import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_RUNNING;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A batch of resets or deletions, which no site re-injects, has the effect that it reports. */
+final class BatchEffectTest {
+  private static final String JOB_ID = "withdrawal";
+  private static final List<String> WORKFLOW_IDS = List.of("first", "second", "third");
+  private static final Step AWAIT_END = new Step.AwaitSignal("end");
+
+  private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1));
+  private final ScenarioClient east = scenario.getSite("east").getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchRepeatsTheOperationsThatRolledBack(boolean isDeletion) {
+    startWorkflows(AWAIT_END);
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(route -> route.source().site().equals("east")));
+    StartBatchOperationRequest.Builder request = createReset("ExecutionStatus = 'Running'");
+    if (isDeletion) {
+      request.getDeletionOperationBuilder();
+    }
+    startBatch(request);
+    scenario.runFor(Duration.ofSeconds(5));
+    west.failOverByForce();
+    WORKFLOW_IDS.forEach(workflowId -> west.signalWorkflow(workflowId, "quote"));
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(describeBatch(west).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
+    assertThat(west.listRuns().size()).isEqualTo(isDeletion ? 0 : 2 * WORKFLOW_IDS.size());
+  }
+
+  @Test
+  void batchCompletesOnceItsResetsAreConfirmed() {
+    startWorkflows(AWAIT_END);
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    startBatch(createReset("ExecutionStatus = 'Running'"));
+    scenario.runFor(Duration.ofSeconds(20));
+    assertThat(describeBatch(east).getState()).isEqualTo(BATCH_OPERATION_STATE_RUNNING);
+
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(describeBatch(east).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(east.listRuns().size()).isEqualTo(2 * WORKFLOW_IDS.size());
+  }
+
+  @Test
+  void resetSparesASuccessorThatDoesNotMatch() {
+    startWorkflows(new Step.AwaitSignal("continue"), new Step.ContinueAsNew(), AWAIT_END);
+    String runIds =
+        east.listRuns().stream()
+            .map(run -> "'" + run.getExecution().getRunId() + "'")
+            .collect(Collectors.joining(", "));
+    startBatch(createReset("RunId IN (" + runIds + ")").setMaxOperationsPerSecond(0.2f));
+    scenario.runFor(Duration.ofSeconds(1));
+    east.signalWorkflow("first", "continue");
+
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(describeBatch(east).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(east.listRuns())
+        .filteredOn(run -> run.getStatus() == WORKFLOW_EXECUTION_STATUS_TERMINATED)
+        .map(run -> run.getExecution().getWorkflowId())
+        .containsExactlyInAnyOrder("second", "third");
+  }
+
+  private void startWorkflows(Step... steps) {
+    scenario.getSite("east").startWorker();
+    WORKFLOW_IDS.forEach(workflowId -> east.startWorkflow(workflowId, steps));
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario.awaitReplication();
+  }
+
+  private static StartBatchOperationRequest.Builder createReset(String query) {
+    var request =
+        StartBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId(JOB_ID)
+            .setReason("test")
+            .setVisibilityQuery(query);
+    request.getResetOperationBuilder().getOptionsBuilder().getFirstWorkflowTaskBuilder();
+    return request;
+  }
+
+  private void startBatch(StartBatchOperationRequest.Builder request) {
+    east.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+  }
+
+  private static DescribeBatchOperationResponse describeBatch(ScenarioClient client) {
+    return client.call(
+        WorkflowServiceGrpc.getDescribeBatchOperationMethod(),
+        DescribeBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId(JOB_ID)
+            .build());
+  }
+}
