@@ -6,6 +6,9 @@
 
 **Fix:** `ReinjectedUpdateLookup` tries the IDs of the chain's earlier origins, and that of the run which the request names.
 
+**Also fixed:** A later run did not recognize the repeat of such an update, if its first run was a lost start or reset. Its acceptance now also records the chain's own ID
+(`ReinjectionTest.chainKnowsAnUpdateThatItTookFromItsLostStart`).
+
 **Test:** `HeldInputScenarioTest.waitFindsAnUpdateThatAnotherRunHasTaken`.
 
 **Cost:** None.

@@ -10,30 +10,59 @@ import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.List;
 
 /**
- * Keeps a re-injected input behind the updates that preceded it. A workflow task delivers its
- * updates after its events, and its completion must hold the requests and results of all of them.
- * The input stays pending until a worker has accepted or rejected those updates, or until the chain
- * would close without it.
+ * Keeps each re-injected update in a workflow task without other re-injected inputs. SDKs differ in
+ * the order of one task's updates and signals, and its completion must hold the requests and
+ * results of all its updates. An input stays pending until a worker has handled what precedes it,
+ * or until the chain would close without it.
  */
 public final class HeldInputs {
   private HeldInputs() {}
 
-  /** Returns whether the open run has a re-injected update that awaits a worker. */
-  public static boolean hasUndecidedUpdate(WorkflowState state) {
-    return Runs.isOpen(state.getRun()) && Updates.hasReinjectedUpdate(state.getRun());
+  /** Call it before {@code record}, which re-injects an input, is applied. */
+  public static void applyReinjection(RunState.Builder run, TransitionRecord record) {
+    if (isSignalOrCancel(EventBuffer.getNewEvent(record))) {
+      run.setReinjectedEventBound(
+          record.hasBufferedEvent()
+              ? run.getWorkflowTask().getStartedEventId()
+              : run.getNextEventId());
+    }
+  }
+
+  /** Returns whether the open run has a re-injected input that awaits a worker. */
+  public static boolean hasUnhandledInput(WorkflowState state) {
+    return hasUndecidedUpdate(state) || hasUnhandledEvent(state.getRun());
+  }
+
+  /** Returns whether an input that stayed pending in {@code before} can follow in {@code after}. */
+  public static boolean releasesInputs(WorkflowState before, WorkflowState after) {
+    return (hasUndecidedUpdate(before) && !hasUndecidedUpdate(after))
+        || (hasUnhandledEvent(before.getRun()) && !hasUnhandledEvent(after.getRun()));
   }
 
   /** Returns whether {@code input} stays pending while the chain is not closing. */
-  public static boolean awaitsUpdates(WorkflowState state, WorkflowInput input) {
+  public static boolean awaitsWorker(WorkflowState state, WorkflowInput input) {
     HistoryEvent event = input.getEvent();
-    return hasUndecidedUpdate(state)
-        && (isSignalOrCancel(event) || Updates.findRequest(event) != null);
+    return Updates.findRequest(event) != null
+        ? hasUnhandledInput(state)
+        : isSignalOrCancel(event) && hasUndecidedUpdate(state);
+  }
+
+  private static boolean hasUndecidedUpdate(WorkflowState state) {
+    return Runs.isOpen(state.getRun()) && Updates.hasReinjectedUpdate(state.getRun());
+  }
+
+  /** A run in its start delay has no task, and only the update that follows would end the delay. */
+  private static boolean hasUnhandledEvent(RunState run) {
+    return run.hasWorkflowTask()
+        && run.getReinjectedEventBound() != 0
+        && run.getPreviousStartedEventId() <= run.getReinjectedEventBound();
   }
 
   /**
@@ -57,7 +86,7 @@ public final class HeldInputs {
   public static boolean followsRefusedClose(WorkflowState state, WorkflowInput input) {
     RunState run = state.getRun();
     if (!Runs.hasStartedTask(run)) {
-      return awaitsUpdates(state, input);
+      return awaitsWorker(state, input);
     }
     boolean overflowsBuffer =
         run.getBufferedEventsCount() > 0

@@ -7,6 +7,7 @@ import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.child.ChildApplier;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.MessageApplier;
+import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.engine.reconciliation.InputsAfterClose;
 import dev.anabranch.engine.run.RunApplier;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
@@ -167,12 +168,15 @@ public final class TransitionApplier {
   }
 
   private void applyReceipts(TransitionRecord record) {
-    if (record.getStep().getSalvaged()
-        || record.getFailedStep().getSalvaged()
-        || (record.getInput().hasOriginId()
+    boolean isReinjected =
+        record.getInput().hasOriginId()
             && !record.hasUndeliveredEvent()
-            && Runs.isOpen(state.getRunOrBuilder()))) {
+            && Runs.isOpen(state.getRunOrBuilder());
+    if (record.getStep().getSalvaged() || record.getFailedStep().getSalvaged() || isReinjected) {
       getRunBuilder().setLastSalvageVersion(state.getTipId().getFailoverVersion());
+    }
+    if (isReinjected) {
+      HeldInputs.applyReinjection(getRunBuilder(), record);
     }
     if (record.getStep().hasInputKey()) {
       CompletedInputs.addInput(state, record.getStep());

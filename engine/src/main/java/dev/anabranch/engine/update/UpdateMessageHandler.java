@@ -132,8 +132,10 @@ public final class UpdateMessageHandler {
     TransitionRecord.Builder record = TransitionRecord.newBuilder();
     if (!update.getInHistory()) {
       attributes.setAcceptedRequest(update.getRequest());
-      if (!update.hasReinjection()) {
-        RunState run = decision.getRun();
+      RunState run = decision.getRun();
+      // The ID of an update that a lost start or reset had accepted is unknown to later runs.
+      if (!Updates.listInputIds(run, update.getUpdateId())
+          .contains(update.getReinjection().getInputId())) {
         record.setInput(
             InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run));
       }

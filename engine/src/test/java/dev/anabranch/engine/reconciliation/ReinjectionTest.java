@@ -4,6 +4,7 @@ import static dev.anabranch.engine.testing.Commands.completeRun;
 import static dev.anabranch.engine.testing.Commands.continueAsNew;
 import static dev.anabranch.engine.testing.Commands.failRun;
 import static dev.anabranch.engine.testing.Commands.recordMarker;
+import static dev.anabranch.engine.testing.Commands.scheduleActivity;
 import static dev.anabranch.engine.testing.Commands.startTimer;
 import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
 import static dev.anabranch.engine.testing.UpdateMessages.acceptUpdate;
@@ -22,6 +23,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -34,6 +36,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReinjectionTest {
   private final TestBranch loser = TestBranch.createStarted();
@@ -323,6 +326,58 @@ class ReinjectionTest {
     winner.reinjectFrom(delayed);
 
     assertThat(winner.getTasks()).hasSameSizeAs(delayed.getTasks()).hasSize(hasStart ? 1 : 0);
+  }
+
+  @Test
+  void updateAfterASignalEndsTheStartDelay() {
+    TestBranch delayed = new TestBranch("shipment");
+    delayed.start(request -> request.getWorkflowStartDelayBuilder().setSeconds(3_600));
+    TestBranch winner = delayed.fork();
+    delayed.signal("note");
+    delayed.admitUpdate("u");
+    delayed.completeTask(request -> request.addMessages(acceptUpdate("u")));
+
+    winner.reinjectFrom(delayed);
+
+    assertThat(winner.startTask().response().getMessagesList()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All re-injected signals go to one run, whose next task exceeds the history limit",
+      withExceptions = AssertionError.class)
+  void signalsOfSeveralLostRunsDoNotTerminateTheRun() {
+    WorkflowLimits limits = new WorkflowLimits(100, 100, 100, 100, 30, 100_000);
+    loser.setLimits(limits);
+    TestBranch winner = loser.fork();
+    winner.setLimits(limits);
+    for (int index = 0; index < 40; index++) {
+      loser.signal("scan-" + index);
+      loser.completeTask(continueAsNew());
+    }
+
+    winner.reinjectFrom(loser);
+    winner.completeTask(scheduleActivity("file"));
+
+    assertThat(Runs.isOpen(winner.getRun())).isTrue();
+  }
+
+  @Test
+  void chainKnowsAnUpdateThatItTookFromItsLostStart() {
+    TestBranch first = new TestBranch("shipment");
+    TestBranch retried = first.fork();
+    first.start(request -> request.setRequestId("start"));
+    first.admitUpdate("u");
+    first.completeTask(request -> request.addMessages(acceptUpdate("u")));
+    retried.start(request -> request.setRequestId("start"));
+    retried.reinjectFrom(first);
+    retried.completeTask(request -> request.addMessages(acceptUpdate("u")));
+
+    retried.signal("continue");
+    retried.completeTask(continueAsNew());
+
+    assertThat(retried.getInputIds())
+        .containsAnyElementsOf(Updates.listInputIds(retried.getRun(), "u"));
   }
 
   @Test

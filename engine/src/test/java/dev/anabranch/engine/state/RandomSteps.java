@@ -212,7 +212,7 @@ final class RandomSteps {
 
   private boolean awaitsUpdates(WorkflowInput input) {
     return !branch.getInputIds().contains(input.getReceipt().getInputId())
-        && HeldInputs.awaitsUpdates(branch.getState(), input);
+        && HeldInputs.awaitsWorker(branch.getState(), input);
   }
 
   private long pickScheduledEventId() {

@@ -292,7 +292,7 @@ public final class TestBranch {
       if (!getInputIds().contains(input.getReceipt().getInputId())) {
         execute(
             decision -> ReinjectionHandler.reopenForEarlierUpdates(decision, input, getHistory()));
-        if (HeldInputs.awaitsUpdates(state, input)) {
+        if (HeldInputs.awaitsWorker(state, input)) {
           break;
         }
         dispositions.add(

@@ -143,9 +143,11 @@ final class Reconciler {
 
   private void resumeAfterUpdates(StateChange change) {
     if (change.cause() == StateChange.Cause.DECISION
-        && HeldInputs.hasUndecidedUpdate(change.before())
-        && !HeldInputs.hasUndecidedUpdate(change.after())) {
-      dirtyWorkflows.enqueueWorkflow(change.key());
+        && HeldInputs.releasesInputs(change.before(), change.after())) {
+      WorkflowEntry entry = store.getCache().findEntry(change.key());
+      if (entry == null || entry.getHead().getReconciling()) {
+        dirtyWorkflows.enqueueWorkflow(change.key());
+      }
     }
   }
 

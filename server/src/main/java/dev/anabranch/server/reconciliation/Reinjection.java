@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * from the winning branch, and its row is deleted only in a loop task that finds it present. A
  * switch that loses it again writes the row again. So a crash or a failover at any point neither
  * drops nor repeats an input. A site that cannot write only deletes rows. So does a pass from the
- * first input that awaits an update, and the {@link Reconciler} later starts another.
+ * first input that awaits a worker, and the {@link Reconciler} later starts another.
  */
 final class Reinjection {
   private final WorkflowStore store;
@@ -51,7 +51,7 @@ final class Reinjection {
   private final WorkflowKey key;
   private final EndAction endAction;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
-  private BiPredicate<WorkflowState, WorkflowInput> staysPending = HeldInputs::awaitsUpdates;
+  private BiPredicate<WorkflowState, WorkflowInput> staysPending = HeldInputs::awaitsWorker;
   private boolean precedesClose;
   private boolean wasScanned;
   private boolean hasDeliveredInput;
@@ -225,7 +225,7 @@ final class Reinjection {
         return decision.thenApply(this::prepareRepetition);
       }
     }
-    boolean isHeld = hasRemainingRows && HeldInputs.hasUndecidedUpdate(entry.getState());
+    boolean isHeld = hasRemainingRows && HeldInputs.hasUnhandledInput(entry.getState());
     if (page.isLast()
         || (wasScanned && isHeld)
         || (precedesClose && (hasDeliveredInput || hasRemainingRows))) {

@@ -81,6 +81,11 @@ final class ExecutionHandlers {
         search
             .getVerifiedResult(decision)
             .orElseGet(() -> StartHandler.startWorkflow(decision, request));
+    if (!result.started()
+        && call.getPartition().getWriteGate().hasOpenLagWindow(call.getKey().namespaceId())) {
+      // The run that the client is given must not turn out to have closed before the request.
+      decision.claimVersion();
+    }
     var response =
         StartWorkflowExecutionResponse.newBuilder()
             .setRunId(result.runId())

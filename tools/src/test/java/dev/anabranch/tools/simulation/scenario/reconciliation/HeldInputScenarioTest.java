@@ -7,6 +7,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -80,7 +81,7 @@ class HeldInputScenarioTest extends PaymentFixture {
     forkAndHeal();
 
     completeTask(central, pollWorkflowTask(central), CHARGE);
-    for (int index = 0; index < 9; index++) {
+    for (int index = 0; index < 19; index++) {
       assertThat(getStepResults(central)).isEmpty();
       completeTask(central, pollWorkflowTask(central));
     }
@@ -231,6 +232,34 @@ class HeldInputScenarioTest extends PaymentFixture {
     completeTask(central, pollWorkflowTask(central), createCompletion());
 
     assertThat(listInputsAndResults(central)).endsWith(UPDATE, SIGNAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateFollowsTheTaskOfTheSignalBeforeIt(boolean isSignalBuffered) {
+    sendSignal(east, "cleared");
+    completeTask(east, pollWorkflowTask(east));
+    runUpdate();
+    forkAtCentral();
+    if (isSignalBuffered) {
+      sendSignal(central, "live");
+      PollWorkflowTaskQueueResponse runningTask = pollWorkflowTask(central);
+      scenario.healFaults();
+      central
+          .getClient()
+          .pollUntil(
+              "the re-injection",
+              () -> listInputOutcomes(central),
+              outcomes -> outcomes.contains(InputOutcome.INPUT_OUTCOME_REINJECTED));
+      completeTask(central, runningTask);
+    }
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    PollWorkflowTaskQueueResponse signalTask = pollWorkflowTask(central);
+    assertThat(signalTask.getMessagesList()).isEmpty();
+    completeTask(central, signalTask);
+    assertThat(pollWorkflowTask(central).getMessagesList()).hasSize(1);
   }
 
   @Test

@@ -10,7 +10,9 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,6 +173,27 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
     finishScenario();
     assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
     assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void runThatAStartHasJoinedIsNotClosedByTheTail() {
+    startReplicated();
+    east.holdReplication();
+    east.startWorker();
+    east.getClient().awaitResult(WORKFLOW_ID);
+    west.getClient().failOverByForce();
+    var start =
+        requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowIdConflictPolicy(
+                WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING);
+
+    String runId =
+        west.getClient()
+            .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build())
+            .getRunId();
+    finishScenario();
+
+    assertThat(describeRun(west, runId).hasCloseTime()).isFalse();
   }
 
   @Test
