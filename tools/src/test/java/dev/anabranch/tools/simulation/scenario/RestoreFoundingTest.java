@@ -194,6 +194,27 @@ class RestoreFoundingTest {
         .containsExactly("west");
   }
 
+  @Test
+  void namespaceThatMovedIsRestoredWithoutItsFormerSite() throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    SimulatedSite west = scenario.getSite("west");
+    west.getClient().failOverGracefully();
+    changeSites(scenario, "west");
+    SimulatedBackup backup = createBackup(west);
+
+    scenario.loseAllSites();
+    backup.restoreSite(west, THREE_SITES, true);
+    scenario.getSite("central").startNodes();
+    scenario.runFor(RESTORE_DURATION);
+    assertThat(tryRetireSite(west, "east")).isFalse();
+    scenario.runFor(RESTORE_DURATION.multipliedBy(3));
+    assertThat(tryRetireSite(west, "east")).isTrue();
+    scenario.runFor(RESTORE_DURATION);
+
+    assertWorkflowsAcceptSignals(scenario, west);
+    assertThat(west.getClient().describeNamespace().getNamespace().hasSiteChange()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"east", "west"})
   void allSitesLostIsRefusedWhileAnotherSiteHasTheNamespaces(String siteName) throws IOException {
