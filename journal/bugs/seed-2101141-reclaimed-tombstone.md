@@ -11,3 +11,6 @@
 
 Seed 3000674 had the same message and another cause, also in the simulator: the wiped site's configuration listed a node that an earlier fault had removed,
 so the site waited for it, as documented. The fault now starts every configured node.
+
+With other timing, seed 2101141 also stopped in `PartialOutage`. A sync of an earlier disk stall blocked one node for 15 s, until after a second node had lost power,
+and the third then restarted before any exclusion. That wait is documented. The outage now begins after such syncs have ended.

@@ -166,6 +166,16 @@ final class PartialOutage {
     scenario.waitUntil(
         "recovery of all replicas",
         () -> scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered));
+    // A sync of a stalled disk can outlast its fault, and would be a second failure.
+    scenario.waitUntil(
+        "the end of slow syncs",
+        () ->
+            scenario.getNodes().stream()
+                .map(
+                    node ->
+                        node.getProcess().getBlockedUntilNanos()
+                            - scenario.getScheduler().getNowNanos())
+                .allMatch(remainingNanos -> remainingNanos < RETRY_INTERVAL.toNanos()));
     scenario.runFor(SETTLING_TIME);
   }
 

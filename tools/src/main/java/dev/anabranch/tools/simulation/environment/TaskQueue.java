@@ -108,6 +108,7 @@ final class TaskQueue implements EventLoop {
     scheduler.setCurrentQueue(null);
     if (blockedNanos > 0) {
       scheduler.scheduleNanos(blockedNanos, drainTask);
+      process.recordBlockedThread(scheduler.getNowNanos() + blockedNanos);
       blockedNanos = 0;
     } else {
       isDrainScheduled = false;

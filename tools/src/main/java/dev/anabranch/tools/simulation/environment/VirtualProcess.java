@@ -38,6 +38,7 @@ public final class VirtualProcess implements NodeRuntime {
   private final TaskQueue networkThread;
   private @Nullable KeyValueStore store;
   private boolean isAlive = true;
+  private long blockedUntilNanos;
   private boolean isPaused;
 
   VirtualProcess(VirtualMachine machine, Scheduler scheduler) {
@@ -161,6 +162,15 @@ public final class VirtualProcess implements NodeRuntime {
 
   long getRemainingThrottledNanos() {
     return machine.getRemainingThrottledNanos();
+  }
+
+  void recordBlockedThread(long endNanos) {
+    blockedUntilNanos = Math.max(blockedUntilNanos, endNanos);
+  }
+
+  /** Returns when the last thread that is blocked by now continues. */
+  public long getBlockedUntilNanos() {
+    return blockedUntilNanos;
   }
 
   boolean canRunTasks() {
