@@ -33,6 +33,21 @@ final class SiteSelector {
     return authority.getAuthority(namespaceId) instanceof Authority.Active;
   }
 
+  /** Returns {@code error}, unless it names an active site that can since have been replaced. */
+  ApiException replaceUnconfirmedRedirect(String namespaceId, ApiException error) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    if (!error.hasDetail(NamespaceNotActiveFailure.class)
+        || authority.hasLease()
+        || namespace == null
+        || !namespace.getSitesList().contains(localSite)) {
+      return error;
+    }
+    return new ApiException(
+        Code.UNAVAILABLE,
+        "Site %s is not active for namespace %s. It has no lease, so it cannot tell which site is."
+            .formatted(localSite, namespace.getName()));
+  }
+
   /** Returns whether this site is not active and reaches no majority of the sites. */
   boolean isInMinority(String namespaceId) {
     return !authority.hasLease() && !holdsLease(namespaceId);

@@ -430,8 +430,9 @@ public final class WorkflowRouter {
                 || error.getCode() == Code.RESOURCE_EXHAUSTED
                 || (error.getCode() == Code.NOT_FOUND && canRemoveTarget());
         // A refusal would tell the client that nothing was stored, which is unknown after a retry.
+        ApiException reply = siteSelector.replaceUnconfirmedRedirect(key.namespaceId(), error);
         result.completeExceptionally(
-            isRefusal && envelope.getIsRetry() ? createUnavailableError(error) : error);
+            isRefusal && envelope.getIsRetry() ? createUnavailableError(reply) : reply);
       } else if (hasTimeForRetry()) {
         getLoop().schedule(retryDelay, () -> Futures.logUnexpectedFailure(sendAttempt(List.of())));
         retryDelay = RETRY_BACKOFF.getNextDelay(retryDelay);

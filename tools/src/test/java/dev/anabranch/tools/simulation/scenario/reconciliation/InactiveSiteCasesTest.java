@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -276,6 +277,27 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
 
     assertThat(readCloseEventType(central, runId))
         .isEqualTo(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
+  }
+
+  @Test
+  void standbyWithoutALeaseNamesNoActiveSite() {
+    startReplicated(AWAIT_RELEASE);
+    var signal = scenario.getRequests().createSignal(WORKFLOW_ID, "departed");
+    Runnable call =
+        () ->
+            west.getClient()
+                .callOnce(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal);
+
+    NetworkFault isolation = west.isolate();
+    scenario.runFor(Duration.ofSeconds(10));
+    central.getClient().failOverByForce();
+
+    ApiException error = catchApiException(call);
+    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(error).hasMessageNotContaining("east");
+    isolation.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(catchApiException(call)).hasMessageContaining("is active at site central");
   }
 
   @Test
