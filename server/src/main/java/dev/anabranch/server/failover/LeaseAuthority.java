@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaseAuthority implements NamespaceAuthority {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseAuthority.class);
+  private static final Duration LATE_RENEWAL_REMAINDER =
+      LeaseProtocol.LEASE_DURATION.minus(LeaseProtocol.RENEWAL_INTERVAL).minusSeconds(1);
 
   private final NodeClock clock;
   private final EventLoop controlLoop;
@@ -72,6 +74,11 @@ final class LeaseAuthority implements NamespaceAuthority {
             ? (hasLease || isDeclared) && reportedVersions.getOrDefault(namespaceId, 0L) <= version
             : isDeclared || (isRegistered && !restartUnconfirmed);
     return isConfirmed ? new Authority.Active(version) : Authority.UNCONFIRMED;
+  }
+
+  @Override
+  public boolean isRenewalLate() {
+    return getRemainingLeaseNanos() < LATE_RENEWAL_REMAINDER.toNanos();
   }
 
   @Override

@@ -16,6 +16,9 @@ public interface NamespaceAuthority {
   /** Returns whether this node holds its site's lease, which a standby has too. */
   boolean hasLease();
 
+  /** Returns whether the renewal of this node's lease is overdue by more than a second. */
+  boolean isRenewalLate();
+
   /**
    * Returns whether the directory names this site's incarnation. If so, a namespace record that is
    * read afterwards shows whether the site has started with empty disks or from a backup.

@@ -30,9 +30,6 @@ final class LogShipper {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int SEGMENT_BYTES = 128 << 10;
   private static final int MAX_HEDGE_BYTES = 16 << 10;
-  private static final int MAX_IN_FLIGHT_CALLS = 32;
-  private static final int INITIAL_IN_FLIGHT_BYTES = 2 * SEGMENT_BYTES;
-  private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
 
   private final ReplicationSession session;
   private final OriginLog log;
@@ -183,11 +180,8 @@ final class LogShipper {
 
   /** The calls in flight since the last failure. A replaced pipeline sends nothing more. */
   private final class Pipeline {
+    private final SendWindow window = new SendWindow(session);
     private long sentSequence;
-    private int inFlightCalls;
-    private long inFlightBytes;
-    // Grows with each stored segment, so that a healed link does not start with a burst.
-    private long windowBytes = INITIAL_IN_FLIGHT_BYTES;
     private boolean isPaused;
     private boolean isBatching;
 
@@ -199,8 +193,7 @@ final class LogShipper {
           || !(isOrigin || isRelaying)
           || !peer.acceptsEntries(log.getNamespaceId())
           || firstSequence > log.getCommitted().getSequence()
-          || inFlightCalls >= MAX_IN_FLIGHT_CALLS
-          || inFlightBytes >= windowBytes) {
+          || !window.admitSegment()) {
         return;
       }
       if (firstSequence <= log.getDescriptor().getTrimmedThrough().getSequence()) {
@@ -255,9 +248,8 @@ final class LogShipper {
      * slower than the growth of the log.
      */
     private int getReadBytes() {
-      return peer.isLatestLog(log)
-          ? (int) Math.max(SEGMENT_BYTES, windowBytes - inFlightBytes)
-          : SEGMENT_BYTES;
+      long minBytes = Math.min(SEGMENT_BYTES, window.getWindowBytes());
+      return (int) (peer.isLatestLog(log) ? Math.max(minBytes, window.getFreeBytes()) : minBytes);
     }
 
     private void sendSegment(long firstSequence, LogSegment segment, Runnable completionListener) {
@@ -269,8 +261,7 @@ final class LogShipper {
       int segmentBytes = segment.getSerializedSize();
       long lastSequence = segment.getEnd().getSequence();
       sentSequence = lastSequence;
-      inFlightCalls++;
-      inFlightBytes += segmentBytes;
+      window.addSegment(lastSequence, segmentBytes);
       boolean isHedged =
           isOrigin
               && firstSequence <= awaitedSequence
@@ -326,9 +317,7 @@ final class LogShipper {
       }
       if (response.getWatermark().getSequence() >= segment.lastSequence()) {
         segment.completionListener().run();
-        inFlightCalls--;
-        inFlightBytes -= segment.byteCount();
-        windowBytes = Math.min(windowBytes + segment.byteCount(), MAX_IN_FLIGHT_BYTES);
+        window.removeSegment(segment.lastSequence(), segment.byteCount());
         sendNextSegment();
       } else if (response.getQueued()) {
         awaitResponse(callAwaitSegment(segment.lastSequence()), segment);

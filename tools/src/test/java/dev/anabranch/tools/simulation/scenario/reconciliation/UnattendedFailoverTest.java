@@ -71,11 +71,20 @@ class UnattendedFailoverTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Log shipping fills the queue of a slow link, and the lease's calls wait behind it",
-      withExceptions = AssertionError.class)
   void siteKeepsItsLeaseOnSaturatedLinks() {
-    scenario.getNetwork().limitBandwidth(Route.matchSite("east"), 125_000);
+    assertNoFailoverUnderLoad(/* bytesPerSecond= */ 125_000, Duration.ofMillis(200));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A burst fills the queue of a slow link before any delay shows",
+      withExceptions = AssertionError.class)
+  void siteKeepsItsLeaseIfItsLinksSuddenlyCarryAFractionOfItsWrites() {
+    assertNoFailoverUnderLoad(/* bytesPerSecond= */ 30_000, Duration.ofMillis(10));
+  }
+
+  private void assertNoFailoverUnderLoad(long bytesPerSecond, Duration signalInterval) {
+    scenario.getNetwork().limitBandwidth(Route.matchSite("east"), bytesPerSecond);
     SplittableRandom random = new SplittableRandom(1);
 
     for (int index = 0; index < 200; index++) {
@@ -92,8 +101,9 @@ class UnattendedFailoverTest extends ThreeSiteFixture {
               WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
               request.build(),
               SETTLING_TIME);
-      scenario.runFor(Duration.ofMillis(200));
+      scenario.runFor(signalInterval);
     }
+    scenario.runFor(SETTLING_TIME);
 
     assertThat(central.getClient().describeNamespace().getNamespace().getFailoversList()).isEmpty();
   }
