@@ -221,7 +221,7 @@ final class MemberAgent {
     }
     lastRemoteResponseNanos = clock.getMonotonicNanos();
     joinNanos = lastRemoteResponseNanos;
-    probe.scheduleRound();
+    probe.start();
     runHeartbeats();
   }
 

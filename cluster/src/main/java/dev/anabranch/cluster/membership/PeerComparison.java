@@ -27,6 +27,9 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
    */
   private static final double MAX_EXCESS_FOREIGN_UTILIZATION = 1.0 / 3;
 
+  /** Five pings. All nodes of an isolated site pass half of it before the first reaches it. */
+  private static final long MAX_REMOTE_SILENCE_MICROS = 2_500_000;
+
   /** A latency is high above {@code ratio} times the peers' and {@code excessMicros} more. */
   private record Threshold(double ratio, long excessMicros) {}
 
@@ -43,6 +46,9 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
 
   /** Returns the resource that is slow for a reason other than load, if any. */
   SlowResource findSlowResource() {
+    if (lacksRemoteLinks()) {
+      return SlowResource.SLOW_RESOURCE_NETWORK;
+    }
     double utilization = getPeerMedian(NodePerformance::getUtilization);
     // A lack of CPU also raises the other latencies, so it is checked first.
     if (isContended()
@@ -78,6 +84,7 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
    */
   boolean hasRecovered(SlowResource evictionCause) {
     return !(evictionCause == SlowResource.SLOW_RESOURCE_CPU && isContended())
+        && !lacksRemoteLinks()
         && !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
         && !isHigh(NodePerformance::getRoundTripMicros, RECOVERY)
         && !isHigh(NodePerformance::getSyncMicros, RECOVERY)
@@ -91,6 +98,7 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         describeLatency("round trip", NodePerformance::getRoundTripMicros),
         describeLatency("scheduling delay", NodePerformance::getSchedulingDelayMicros),
         describeLatency("queue delay", NodePerformance::getQueueDelayMicros),
+        describeLatency("silence of other sites", NodePerformance::getRemoteSilenceMicros),
         describeLatency("sync", NodePerformance::getSyncMicros),
         "other processes %d%% (peers %d%%)"
             .formatted(
@@ -112,6 +120,12 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         + performance.getSchedulingDelayMicros()
         + performance.getQueueDelayMicros()
         + performance.getSyncMicros();
+  }
+
+  /** Only a partition's leader exchanges its log with the other sites. */
+  private boolean lacksRemoteLinks() {
+    return node.getRemoteSilenceMicros() > MAX_REMOTE_SILENCE_MICROS
+        && 2 * getPeerMedian(NodePerformance::getRemoteSilenceMicros) < MAX_REMOTE_SILENCE_MICROS;
   }
 
   private boolean isContended() {

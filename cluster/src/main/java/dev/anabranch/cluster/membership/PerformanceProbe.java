@@ -57,6 +57,7 @@ final class PerformanceProbe {
   private final ReplicaHost replicaHost;
   private final Topology topology;
   private final LongSupplier callCounter;
+  private final RemoteSiteProbe remoteSites;
   private final LatencyWindow roundTrips;
   private final LatencyWindow schedulingDelays;
   private final LatencyWindow queueDelays;
@@ -79,6 +80,7 @@ final class PerformanceProbe {
     this.replicaHost = replicaHost;
     this.topology = topology;
     this.callCounter = callCounter;
+    remoteSites = new RemoteSiteProbe(runtime, transport, topology);
     roundTrips = new LatencyWindow(clock);
     schedulingDelays = new LatencyWindow(clock);
     queueDelays = new LatencyWindow(clock);
@@ -88,7 +90,12 @@ final class PerformanceProbe {
   }
 
   /** Takes samples until the node stops. */
-  void scheduleRound() {
+  void start() {
+    remoteSites.start();
+    scheduleRound();
+  }
+
+  private void scheduleRound() {
     long nowNanos = clock.getMonotonicNanos();
     callCounts.add(new CallCount(nowNanos, callCounter.getAsLong()));
     long delayNanos = runtime.getRandom().nextLong(MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
@@ -120,6 +127,7 @@ final class PerformanceProbe {
         .setSchedulingDelayMicros(getMicros(schedulingDelays))
         .setQueueDelayMicros(roundCount > WARM_UP_ROUND_COUNT ? getMicros(queueDelays) : 0)
         .setSyncMicros(getMicros(syncs))
+        .setRemoteSilenceMicros(TimeUnit.MICROSECONDS.convert(remoteSites.getSilence()))
         .setCallsPerSecond((callCounter.getAsLong() - oldest.count()) / elapsedSeconds)
         .setUtilization(runtime.getUtilization())
         .setForeignUtilization(runtime.getForeignUtilization())
