@@ -18,6 +18,7 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +31,13 @@ final class SingleEffectInvariant implements Invariant {
   private final Set<String> committedRunIds = new HashSet<>();
   private final Set<String> completedUpdateIds = new HashSet<>();
   private final SetMultimap<String, String> childStartIdsByInputId = HashMultimap.create();
+  private final SetMultimap<String, String> winningChildStartIdsByInputId = HashMultimap.create();
   private final TerminatedOrphans orphans = new TerminatedOrphans();
 
   @Override
   public void observeTransition(StoredTransition transition) {
     orphans.addCommands(transition);
-    for (TransitionRecord record : transition.getRecords()) {
-      WorkflowMessage message = record.getMessageEnqueued();
-      if (!message.getPendingChildMessageId().isEmpty()) {
-        childStartIdsByInputId.put(
-            InputIds.forMessage(message.getId()), message.getPendingChildMessageId());
-      }
-    }
+    addAddressedChildren(transition, childStartIdsByInputId);
     for (RunEvent event : transition.getEvents()) {
       committedRunIds.add(event.getRunId());
       completedUpdateIds.add(
@@ -75,6 +71,10 @@ final class SingleEffectInvariant implements Invariant {
 
   @Override
   public void checkFinalState(FinalState state) {
+    winningChildStartIdsByInputId.clear();
+    state.trees().stream()
+        .flatMap(tree -> tree.getWinningTip().getBranch().stream())
+        .forEach(transition -> addAddressedChildren(transition, winningChildStartIdsByInputId));
     for (WorkflowTree tree : state.trees()) {
       Set<String> runIds = new HashSet<>();
       Map<String, String> recipientsByInputId = new HashMap<>();
@@ -109,12 +109,32 @@ final class SingleEffectInvariant implements Invariant {
     }
   }
 
-  /** The signal of a parent that went to an orphan is sent again to the child that replaces it. */
+  private static void addAddressedChildren(
+      StoredTransition transition, SetMultimap<String, String> startIdsByInputId) {
+    for (TransitionRecord record : transition.getRecords()) {
+      WorkflowMessage message = record.getMessageEnqueued();
+      if (!message.getPendingChildMessageId().isEmpty()) {
+        startIdsByInputId.put(
+            InputIds.forMessage(message.getId()), message.getPendingChildMessageId());
+      }
+    }
+  }
+
+  /**
+   * Two branches of a parent can address one message to different children. Its winning branch does
+   * so only if a rollback has ended the first child.
+   */
   private boolean isFirstDelivery(
       InputReceipt input, @Nullable String earlierStartId, String startId) {
-    return earlierStartId == null
-        || (childStartIdsByInputId.containsEntry(input.getInputId(), startId)
-            && orphans.containsChain(earlierStartId)
-            && !earlierStartId.equals(startId));
+    if (earlierStartId == null) {
+      return true;
+    }
+    boolean winnerAddressesBoth =
+        winningChildStartIdsByInputId
+            .get(input.getInputId())
+            .containsAll(List.of(earlierStartId, startId));
+    return !earlierStartId.equals(startId)
+        && childStartIdsByInputId.containsEntry(input.getInputId(), startId)
+        && (!winnerAddressesBoth || orphans.containsChain(earlierStartId));
   }
 }
