@@ -5,4 +5,6 @@
 - **Cause.** Admission named only two methods as starts.
 - **Fix.** Update-with-start and the start of a standalone activity count too, for the rate limit and under overload.
 - **Test.** `AdmissionControllerTest.updateWithStartAndStandaloneActivitiesCountAsStarts`.
+- **A sibling.** An update with a deadline of up to 20 s passes admission twice. A refusal of the second pass was `RESOURCE_EXHAUSTED` although the update was stored,
+  and is now `UNAVAILABLE` (`StartRateScenarioTest`).
 - **Cost.** As with signal-with-start, a call counts also if its workflow is running, and so does each repetition of a waiting call.

@@ -145,7 +145,7 @@ public final class UpdateCalls {
             response ->
                 hasReachedStage.test(response) || context.isCancelled()
                     ? completedFuture(response)
-                    : call.apply(extendPastDeadline(context)))
+                    : repeatCall(context, call))
         .thenApply(
             response -> {
               if (!hasReachedStage.test(response) && context.getRemainingTime().isZero()) {
@@ -154,6 +154,20 @@ public final class UpdateCalls {
                     "The update did not reach its wait stage before the deadline.");
               }
               return response;
+            });
+  }
+
+  /** The first call has admitted the update, so a refusal must not claim that it had no effect. */
+  private <R> CompletableFuture<R> repeatCall(
+      CallContext context, Function<CallContext, CompletableFuture<R>> call) {
+    return completedFuture(extendPastDeadline(context))
+        .thenCompose(call)
+        .exceptionally(
+            failure -> {
+              ApiException error = ApiException.fromFailure(failure);
+              throw error.getCode() == Code.RESOURCE_EXHAUSTED
+                  ? new ApiException(Code.UNAVAILABLE, error.getStatus().getMessage())
+                  : error;
             });
   }
 

@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Repeats a protocol-level call after the errors that an SDK retries. */
@@ -35,8 +36,23 @@ final class CallRetries {
     }
   }
 
-  /** Like {@link #callWithRetries}, but returns false if the answer is RESOURCE_EXHAUSTED. */
+  /**
+   * Like {@link #callWithRetries}, but returns false if the answer is RESOURCE_EXHAUSTED. After an
+   * attempt with an unknown outcome, a refusal does not show that the call had no effect, so the
+   * call is then repeated until it is accepted.
+   */
   static boolean callUnlessRefused(Runnable call) {
+    AtomicBoolean isUncertain = new AtomicBoolean();
+    while (!offerCall(call, isUncertain)) {
+      if (!isUncertain.get() || Thread.currentThread().isInterrupted()) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(REFUSAL_DELAY);
+    }
+    return true;
+  }
+
+  private static boolean offerCall(Runnable call, AtomicBoolean isUncertain) {
     return callWithRetries(
         () -> {
           try {
@@ -44,6 +60,7 @@ final class CallRetries {
             return true;
           } catch (StatusRuntimeException failure) {
             if (failure.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED) {
+              isUncertain.set(true);
               throw failure;
             }
             return false;
