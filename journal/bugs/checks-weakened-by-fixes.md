@@ -8,6 +8,7 @@
 | `ReturningNodeTest.nodesOfASecondFoundingHaltWhenTheyReachTheSite` | It clears the site's records of leaders and entries, because it founds the site twice on purpose. Before, it passed only while no terms collided | Not possible while a second founding is; `isolatedEmptyFoundersFoundNoSecondSite` is expected to fail |
 | 15 scenario classes about orphans and unconfirmed messages, and the simulator seeds divisible by 3 | They run with `reconciliation.confirm-messages: false`, because the default no longer has their precondition. `UnconfirmedMessageScenarioTest` and the other seeds cover the default | Not needed while earlier releases and namespaces of two sites reach that code |
 | `SingleEffectInvariant`, `UpdateOrderInvariant` | The first allows a parent's signal once more at the child that replaces an orphan. The second exempts the cases that are known issues | Fix those |
+| `StateFoldInvariant` | It accepts an intermediate state that lacks only details which a site has purged (seed 257, while a wiped site applied its snapshot) | Not possible: those details no longer exist. `TransitionLedger` verifies that no such state wins or is continued |
 
 ## Restored for the default of restarted disks
 

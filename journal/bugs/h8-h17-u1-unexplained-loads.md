@@ -25,3 +25,9 @@ H8 has since [been explained](h8-malloc-arenas.md). These ran once each, on four
 | H17 | `check --scenario stranded-storm --nodes 1`, heaps of 1 GiB, forks of up to 40,000 events | Passed. Reconciliation took 33 s. Live p99 rose from 74 and 298 ms to 232 and 446 ms |
 | H9, U3 | `check --scenario slow-node`, nine nodes, beside another job on the same cores | **Failed:** the node with a slow CPU was not evicted. All promises held, and no healthy node was evicted. Step p99 was 5 s before any fault, and single steps took up to 128 s |
 | H9 | The same without the other job, while builds at idle priority filled the cores | **Failed** at another point: the node with a slow network was evicted, and had not returned 180 s after the fault. Steps continued at a p99 of 114 ms during the fault. Not diagnosed. Where nodes share cores, an evicted one sees its peers as other processes, which can keep it evicted |
+
+## The repeated steps of `overload`
+
+They were no repetitions. On starved cores a start timed out, took effect, and was refused when the load generator repeated it. The generator then forgot the workflow, and
+counted each of its steps as repeated. With separate counts, a run had 1,598 such steps and no step that ran twice. Since the generator repeats a call of unknown outcome
+until it is accepted (`CallRetriesTest`), a second run had none of either. Both had nine nodes on four cores, beside the simulator, and passed. The check now fails if an attempt follows an acknowledged one.

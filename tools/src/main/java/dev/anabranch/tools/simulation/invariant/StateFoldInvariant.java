@@ -93,6 +93,7 @@ final class StateFoldInvariant implements Invariant {
       return false;
     }
     return state.equals(expected)
+        || lacksOnlyPurgedDetails(state, expected, tip)
         || (isDeletedRunReclaimed(tip, expected.getDeletedRun().getRunId())
             && !state.hasDeletedRun()
             && state.equals(
@@ -101,6 +102,28 @@ final class StateFoldInvariant implements Invariant {
                     .clearDeletedRunId()
                     .clearDeletedParentMessageId()
                     .build()));
+  }
+
+  /**
+   * A site that folds purged history passes through states without the superseded details. {@link
+   * TransitionLedger} verifies that no such state wins or is continued.
+   */
+  private static boolean lacksOnlyPurgedDetails(
+      WorkflowState state, WorkflowState expected, StoredTransition tip) {
+    RunState purgedRun =
+        TransitionLedger.foldBranch(tip, tip.getTree().getPurgedHeartbeats()).getRun();
+    WorkflowState.Builder accepted = expected.toBuilder();
+    for (int index = 0; index < purgedRun.getActivitiesCount(); index++) {
+      if (state.getRun().getActivitiesList().contains(purgedRun.getActivities(index))) {
+        accepted.getRunBuilder().setActivities(index, purgedRun.getActivities(index));
+      }
+    }
+    for (int index = 0; index < purgedRun.getUpdatesCount(); index++) {
+      if (state.getRun().getUpdatesList().contains(purgedRun.getUpdates(index))) {
+        accepted.getRunBuilder().setUpdates(index, purgedRun.getUpdates(index));
+      }
+    }
+    return state.equals(accepted.build());
   }
 
   private static boolean isDeletedRunReclaimed(StoredTransition tip, String deletedRunId) {

@@ -143,22 +143,21 @@ public final class TransitionLedger {
   /** Returns whether the state after {@code tip} depends on details that a site has removed. */
   private static boolean needsPurgedDetails(StoredTransition tip) {
     Set<StoredTransition> heartbeats = tip.getTree().getPurgedHeartbeats();
-    if (heartbeats.isEmpty()) {
-      return false;
-    }
-    WorkflowState expected = WorkflowState.getDefaultInstance();
-    WorkflowState actual = expected;
+    return !heartbeats.isEmpty() && !foldBranch(tip, heartbeats).equals(foldBranch(tip, Set.of()));
+  }
+
+  /** Returns the state after {@code tip}, without the details of {@code purgedHeartbeats}. */
+  public static WorkflowState foldBranch(
+      StoredTransition tip, Set<StoredTransition> purgedHeartbeats) {
+    WorkflowState state = WorkflowState.getDefaultInstance();
     for (StoredTransition stored : tip.getBranch()) {
       Transition transition = stored.getTransition();
-      expected = TransitionApplier.apply(expected, transition);
-      actual =
+      boolean isPurged = purgedHeartbeats.contains(stored);
+      state =
           TransitionApplier.apply(
-              actual,
-              heartbeats.contains(stored)
-                  ? HeartbeatDetails.removeDetails(transition)
-                  : transition);
+              state, isPurged ? HeartbeatDetails.removeDetails(transition) : transition);
     }
-    return !actual.equals(expected);
+    return state;
   }
 
   /**
