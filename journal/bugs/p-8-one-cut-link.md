@@ -6,6 +6,7 @@
 - **Cause.** No call is relayed, and nothing took one end of the link out of service.
 - **Fix.** Nodes report the peers that fail their pings, and the metadata leader evicts one end like a slow node. A node whose heartbeats fail while a peer's succeed fails its
   readiness checks, and hands over its leaders (`ControllerLink`).
-- **Test.** `CutLinkTest`. Its six cases failed before.
+- **Test.** `CutLinkTest`. The six cases without disconnects were run before, and failed.
+- **Failed attempt.** The first fix stopped pinging a peer that no longer served. On real sockets each failed dial makes a peer suspect, so neither end was evicted.
 - **Rejected.** Relaying calls through a third node. Task offers and deliveries would need it too.
 - **Remaining.** The limit on evictions applies: a site of fewer than ten nodes evicts none while another node is down or evicted. Calls that a client still sends to the node out of service can fail.

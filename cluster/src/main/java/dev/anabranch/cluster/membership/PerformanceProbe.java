@@ -190,7 +190,7 @@ final class PerformanceProbe {
     }
   }
 
-  /** Pings {@code peer} again until it answers or no longer serves. */
+  /** Pings {@code peer} again until it answers or is removed. */
   private void recordFailedPing(NodeId peer) {
     failedPingCounts.add(peer);
     EventLoop loop = runtime.getControlLoop();
@@ -201,7 +201,7 @@ final class PerformanceProbe {
                 sendPing(peer),
                 loop,
                 (_, failure) -> {
-                  if (failure != null && topology.getServingNodes().contains(peer)) {
+                  if (failure != null && topology.getNodes(peer.site()).contains(peer)) {
                     recordFailedPing(peer);
                   } else {
                     failedPingCounts.setCount(peer, 0);

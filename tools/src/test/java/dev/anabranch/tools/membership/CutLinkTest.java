@@ -12,6 +12,7 @@ import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,15 +22,18 @@ final class CutLinkTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3, 0, 1, false",
-    "3, 2, 0, true",
-    "3, 1, 2, false",
-    "3, 1, 2, true",
-    "5, 0, 4, false",
-    "5, 3, 4, false"
+    "3, 0, 1, false, false",
+    "3, 2, 0, true, false",
+    "3, 1, 2, false, false",
+    "3, 1, 2, false, true",
+    "3, 1, 2, true, false",
+    "5, 0, 4, false, false",
+    "5, 0, 4, false, true",
+    "5, 3, 4, false, false",
+    "5, 3, 4, false, true"
   })
   void oneEndLeavesServiceAndTheOtherNodesServeEveryPartition(
-      int nodeCount, int sourceIndex, int targetIndex, boolean isOneWay) {
+      int nodeCount, int sourceIndex, int targetIndex, boolean isOneWay, boolean reportsDisconnects) {
     Scenario scenario =
         Scenario.start(
             ScenarioOptions.DEFAULT
@@ -43,13 +47,19 @@ final class CutLinkTest {
     SimulatedNode source = east.getNodes().get(sourceIndex);
     SimulatedNode target = east.getNodes().get(targetIndex);
 
-    scenario.getNetwork().cutRoutes(Route.matchOneWay(source.getNodeId(), target.getNodeId()));
+    Predicate<Route> link = Route.matchOneWay(source.getNodeId(), target.getNodeId());
+    scenario.getNetwork().cutRoutes(link);
     if (!isOneWay) {
       scenario.getNetwork().cutRoutes(Route.matchOneWay(target.getNodeId(), source.getNodeId()));
     }
 
     for (int seconds : List.of(10, 40)) {
-      scenario.runFor(Duration.ofSeconds(seconds));
+      for (int second = 0; second < seconds; second++) {
+        scenario.runFor(Duration.ofSeconds(1));
+        if (reportsDisconnects) {
+          scenario.getNetwork().resetConnections(link);
+        }
+      }
       assertThat(east.getNodes())
           .filteredOn(node -> !isHealthy(node))
           .singleElement()
