@@ -25,3 +25,11 @@ In both, A, B and C have the same disks and files, and receive the same messages
 does in a long power cut. They must resume unattended in the first execution, after some finite time, so they resume in the second if the cut is longer. A paused
 third node changes nothing: it corresponds to a first execution in which it was paused and the other two restarted. Only state outside the nodes and their disks
 could separate the two, and a deployment of one site has none.
+
+One copy is enough if the second node has an empty disk and the third kept its own (`keepsIsolatedFormerMembersOnACopyAndAnEmptyDiskFromElectingOutdatedOne`, expected to fail).
+The first execution is then a power cut in which one node loses its disk, which must resume unattended too. Fewer faults cannot do it: two of A, B and C have stored the first
+change of members, and one that remembers it refuses its vote or wins the election. So two of the three must lose data, which is outside the assumptions.
+
+With several sites that state exists; see `former-nodes-register-as-their-site.md`. Former nodes that reach no other site serve nothing, like any site that restarts while isolated.
+Those that do are refused while the current nodes hold the lease. If the current nodes are cut off from the other sites too, a third execution applies: D, E and F are destroyed,
+and the site is started on its copies. It must resume, and all running nodes receive the same messages.

@@ -12,4 +12,5 @@
 - **Why no fix is possible.** A node's behavior depends on its configuration, its disk and the messages that it receives. All three are the same as in the first start
   of these founders, for as long as the cut lasts. A first start founds the site after a finite time, so this one does if the cut is longer. A flag for the first
   start would be in the same service definition at the second.
+- **With several sites,** such founders serve nothing while the site holds its lease, or while they reach no other site; see `former-nodes-register-as-their-site.md`.
 - **Cost.** The first start of a site takes up to 2 s longer, except for `anabranch dev`.

@@ -5,5 +5,6 @@
 - **Cause,** from its log and the code. The first write failed while the node was still starting. The halt stopped the event loops, on which the binding of the ports
   waits, so `ServerSupervisor` never got to the repair.
 - **Fix.** The start runs in a thread of its own. If it has not returned 30 s after a halt, the supervisor closes what it has opened and starts the repair.
-- **Test.** `ServerSupervisorTest`, for the wait alone. No test forces the race on a real process. CI runs that seed.
+- **Tests.** `StoreRepairIT.nodeThatReadsACorruptTableDuringItsStartRepairsItself` holds a real node's start at a breakpoint until it has read a corrupt table. It fails if the
+  supervisor waits for the start. `ServerSupervisorTest` covers the wait alone.
 - **Cost.** The abandoned thread stays blocked.

@@ -122,6 +122,27 @@ class MemberChangeTest {
     verifyFormerMembersElectNoLeader();
   }
 
+  /** These disks look like those after a power cut in which one node has lost its disk. */
+  @Test
+  @ExpectedToFail(
+      value = "One former member on a copy and one on an empty disk elect an outdated one",
+      withExceptions = AssertionError.class)
+  void keepsIsolatedFormerMembersOnACopyAndAnEmptyDiskFromElectingOutdatedOne() {
+    cluster
+        .getNetwork()
+        .cutRoutes(route -> isBetween(route, NODES.subList(0, 1), NODES.subList(3, 6)));
+    startFormerMembersOnCopies();
+    cluster.getMachine(NODES.get(2)).killProcess();
+    cluster.getMachine(NODES.get(2)).getDisk().wipe();
+    cluster.startNode(NODES.get(2));
+    cluster.getMachine(NODES.get(0)).resumeProcess();
+    cluster
+        .getNetwork()
+        .cutRoutes(route -> isBetween(route, NODES.subList(1, 3), NODES.subList(3, 6)));
+
+    verifyFormerMembersElectNoLeader();
+  }
+
   @Test
   void keepsFormerOnlyVoterOnDiskCopyFromElectingItself() {
     NodeId former = NODES.get(0);

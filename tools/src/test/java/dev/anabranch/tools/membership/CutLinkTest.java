@@ -33,7 +33,11 @@ final class CutLinkTest {
     "5, 3, 4, false, true"
   })
   void oneEndLeavesServiceAndTheOtherNodesServeEveryPartition(
-      int nodeCount, int sourceIndex, int targetIndex, boolean isOneWay, boolean reportsDisconnects) {
+      int nodeCount,
+      int sourceIndex,
+      int targetIndex,
+      boolean isOneWay,
+      boolean reportsDisconnects) {
     Scenario scenario =
         Scenario.start(
             ScenarioOptions.DEFAULT

@@ -2,6 +2,7 @@ package dev.anabranch.tools.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.server.node.ServerProcess;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
@@ -33,30 +34,71 @@ final class StoreRepairIT {
   @Test
   void nodeThatReadsACorruptTableRepairsItselfInTheSameProcess(@TempDir Path directory)
       throws IOException {
-    ClusterOptions options =
-        ClusterOptions.newBuilder()
-            .setSize(1, 3)
-            .setPartitionCount(3)
-            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
-            .build();
+    ClusterOptions options = createOptions().build();
     try (LocalCluster cluster =
             LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS);
         SiteClient client = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE)) {
       startWorkflows(client);
       Path dataDirectory = cluster.getDataDirectory(DAMAGED_NODE);
       cluster.stop(DAMAGED_NODE);
-      corruptDataBlocks(dataDirectory.resolve("store"));
+      corruptDataBlocks(dataDirectory.resolve("store"), INPUT_BYTES / 2);
       cluster.start(DAMAGED_NODE);
 
-      Polling.waitUntil(
-          "the repair of the store",
-          Duration.ofMinutes(2),
-          () -> checkHistories(client) && Files.exists(dataDirectory.resolve("store.corrupt")));
-      cluster.waitUntilReady(DAMAGED_NODE);
-      cluster.stop("east-2");
-
-      Polling.waitUntil("all histories", Duration.ofMinutes(2), () -> checkHistories(client));
+      verifyRepair(cluster, client);
     }
+  }
+
+  /** A breakpoint holds the start after the replicas run, and before the client port is bound. */
+  @Test
+  void nodeThatReadsACorruptTableDuringItsStartRepairsItself(@TempDir Path directory)
+      throws Exception {
+    Path argumentFile = Files.createFile(directory.resolve("jvm-arguments"));
+    ClusterOptions options = createOptions().addJvmOptions(List.of("@" + argumentFile)).build();
+    try (LocalCluster cluster =
+            LocalCluster.create(
+                directory.resolve("cluster"), options, LocalCluster.Lifetime.THIS_PROCESS);
+        SiteClient client = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE)) {
+      startWorkflows(client);
+      Path dataDirectory = cluster.getDataDirectory(DAMAGED_NODE);
+      cluster.stop(DAMAGED_NODE);
+      // The opening of the store reads the first block.
+      corruptDataBlocks(dataDirectory.resolve("store"), 2 * INPUT_BYTES);
+
+      try (var breakpoint = new MethodBreakpoint()) {
+        Files.writeString(argumentFile, breakpoint.getJvmOption());
+        cluster.start(DAMAGED_NODE);
+        breakpoint.waitUntilReached(ServerProcess.class, "startGrpcListener");
+        Path logFile = cluster.getProcess(DAMAGED_NODE).getLogFile();
+        Polling.waitUntil(
+            "the halt of the node",
+            Duration.ofMinutes(2),
+            () -> {
+              checkHistories(client);
+              return Files.readString(logFile).contains("Halting the node");
+            });
+      }
+
+      verifyRepair(cluster, client);
+    }
+  }
+
+  private static ClusterOptions.Builder createOptions() {
+    return ClusterOptions.newBuilder()
+        .setSize(1, 3)
+        .setPartitionCount(3)
+        .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS);
+  }
+
+  private void verifyRepair(LocalCluster cluster, SiteClient client) throws IOException {
+    Path corruptStore = cluster.getDataDirectory(DAMAGED_NODE).resolve("store.corrupt");
+    Polling.waitUntil(
+        "the repair of the store",
+        Duration.ofMinutes(2),
+        () -> checkHistories(client) && Files.exists(corruptStore));
+    cluster.waitUntilReady(DAMAGED_NODE);
+    cluster.stop("east-2");
+
+    Polling.waitUntil("all histories", Duration.ofMinutes(2), () -> checkHistories(client));
   }
 
   private void startWorkflows(SiteClient client) {
@@ -85,11 +127,11 @@ final class StoreRepairIT {
   }
 
   /** Leaves the index at the end of each table intact, so that the store opens. */
-  private static void corruptDataBlocks(Path storeDirectory) throws IOException {
+  private static void corruptDataBlocks(Path storeDirectory, int firstOffset) throws IOException {
     try (var tables = Files.newDirectoryStream(storeDirectory, "*.sst")) {
       for (Path table : tables) {
         byte[] content = Files.readAllBytes(table);
-        for (int offset = INPUT_BYTES / 2;
+        for (int offset = firstOffset;
             offset < content.length - INPUT_BYTES / 2;
             offset += INPUT_BYTES / 2) {
           content[offset] ^= 1;
