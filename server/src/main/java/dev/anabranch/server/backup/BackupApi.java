@@ -93,7 +93,9 @@ public final class BackupApi {
             .mapToObj(partition -> id.setPartition(partition).build())
             .toList();
     SnapshotId globalId = id.setGlobalMetadata(true).build();
-    return openTogether(partitionIds)
+    // An open snapshot pauses its partition, so none is opened while another has no leader.
+    return collectResults(partitionIds.stream().map(this::pingPartition).toList())
+        .thenCompose(this::openTogether)
         .thenApply(manifest::addAllSnapshots)
         .thenCompose(_ -> addDirectory(manifest, globalId))
         .exceptionallyCompose(failure -> abandonBackup(backupId, failure));
@@ -131,6 +133,15 @@ public final class BackupApi {
     return collectResults(ids.stream().map(this::openSnapshot).toList())
         .thenCompose(
             snapshots -> collectResults(snapshots.stream().map(this::resumeGroup).toList()));
+  }
+
+  private CompletableFuture<SnapshotId> pingPartition(SnapshotId id) {
+    return router.callLeader(
+        topology.getLocalNode().site(),
+        BackupFiles.getGroup(id),
+        SnapshotService.PING_PARTITION,
+        id,
+        OPEN_TIMEOUT);
   }
 
   private CompletableFuture<SnapshotInfo> openSnapshot(SnapshotId id) {

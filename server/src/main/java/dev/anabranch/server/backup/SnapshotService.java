@@ -1,5 +1,6 @@
 package dev.anabranch.server.backup;
 
+import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.GroupSnapshot;
 import dev.anabranch.cluster.consensus.ReplicaHost;
@@ -27,6 +28,9 @@ public final class SnapshotService {
       createOpenMethod("backup.open-partition");
   static final PeerMethod<SnapshotId, SnapshotInfo> OPEN_GLOBAL_METADATA =
       createOpenMethod("backup.open-global-metadata");
+  static final PeerMethod<SnapshotId, SnapshotId> PING_PARTITION =
+      new PeerMethod<>(
+          "backup.ping-partition", TrafficClass.CONTROL, SnapshotId.parser(), SnapshotId.parser());
   static final PeerMethod<SnapshotId, SnapshotId> RESUME_GROUP =
       new PeerMethod<>(
           "backup.resume-group", TrafficClass.CONTROL, SnapshotId.parser(), SnapshotId.parser());
@@ -51,7 +55,8 @@ public final class SnapshotService {
   }
 
   public void registerHandlers(GroupRouter router) {
-    hostOpenMethod(router, GroupKind.PARTITION, OPEN_PARTITION);
+    hostOpenMethod(router, GroupKind.PARTITION, OPEN_PARTITION)
+        .register(PING_PARTITION, (_, id) -> CompletableFuture.completedFuture(id));
     hostOpenMethod(router, GroupKind.GLOBAL_METADATA, OPEN_GLOBAL_METADATA);
     transport.register(
         RESUME_GROUP, (_, id) -> snapshots.getSnapshot(id).resumeGroup().thenApply(_ -> id));
@@ -66,12 +71,13 @@ public final class SnapshotService {
     return new PeerMethod<>(name, TrafficClass.CONTROL, SnapshotId.parser(), SnapshotInfo.parser());
   }
 
-  private void hostOpenMethod(
+  private LeaderEndpoint<GroupLeader> hostOpenMethod(
       GroupRouter router, GroupKind kind, PeerMethod<SnapshotId, SnapshotInfo> method) {
     GroupLeader statelessLeader = () -> {};
-    router
-        .hostService(kind, _ -> CompletableFuture.completedFuture(statelessLeader))
-        .register(method, (_, id) -> openSnapshot(id));
+    LeaderEndpoint<GroupLeader> endpoint =
+        router.hostService(kind, _ -> CompletableFuture.completedFuture(statelessLeader));
+    endpoint.register(method, (_, id) -> openSnapshot(id));
+    return endpoint;
   }
 
   private CompletableFuture<SnapshotInfo> openSnapshot(SnapshotId id) {

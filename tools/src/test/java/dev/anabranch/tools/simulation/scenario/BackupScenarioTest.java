@@ -2,7 +2,11 @@ package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.anabranch.protocol.backup.OpenBackupRequest;
+import dev.anabranch.protocol.backup.BackupServiceGrpc;
+import java.util.stream.IntStream;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.SnapshotId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -202,6 +206,34 @@ class BackupScenarioTest {
 
   private static long getFailoverVersion(ScenarioClient client) {
     return client.describeNamespace().getNamespace().getFailoverVersion();
+  }
+
+  @Test
+  void backupPausesNoPartitionWhileAnotherHasNoLeader() {
+    Scenario scenario = Scenario.start(ONE_SITE.withNodesPerSite(4).withPartitionCount(4));
+    SimulatedSite east = scenario.getSite("east");
+    ScenarioClient client = east.getClient();
+    startWorkflows(client);
+    east.getNodes().subList(2, 4).forEach(node -> node.getMachine().killProcess());
+    scenario.runFor(Duration.ofSeconds(20));
+    String writableId =
+        IntStream.range(0, WORKFLOW_COUNT)
+            .mapToObj(index -> "shipment-" + index)
+            .filter(id -> catchThrowable(() -> client.describeRun(id, "")) == null)
+            .findFirst()
+            .orElseThrow();
+    SignalProbe probe = SignalProbe.start(scenario, "east", writableId);
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThatThrownBy(
+            () ->
+                client.callOnce(
+                    BackupServiceGrpc.getOpenBackupMethod(), OpenBackupRequest.getDefaultInstance()))
+        .hasMessageContaining("partition");
+
+    probe.stop();
+    assertThat(probe.getErrors()).isEmpty();
+    assertThat(probe.getLongestPause()).isLessThan(Duration.ofMillis(400));
   }
 
   private static void startWorkflows(ScenarioClient client) {
