@@ -26,3 +26,6 @@ the history of each workflow that has sent a message since an hour before the la
 failover whose source was lost, once a majority of the sites has been replaced or retired. The two cases of that name test it.
 
 **Not covered:** Messages that an earlier release removed, the mode of an orphan, and a sender whose history has been purged.
+
+**Not fixed:** A tester (a model) noted from the code that the scan misses the messages of 0.1.0 and 0.2.0, whose confirmations name no effect. Nor does that of a message
+which had none, so repeating all such messages could deliver one whose sender has seen it fail. This was not tried. `LostEffectsTest` has an expected failure.

@@ -1,12 +1,12 @@
 package dev.anabranch.server.backup;
 
-import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.GroupSnapshot;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.anabranch.protocol.backup.OpenBackupRequest;
-import dev.anabranch.protocol.backup.BackupServiceGrpc;
-import java.util.stream.IntStream;
 import dev.anabranch.protocol.backup.BackupManifest;
+import dev.anabranch.protocol.backup.BackupServiceGrpc;
+import dev.anabranch.protocol.backup.OpenBackupRequest;
 import dev.anabranch.protocol.backup.SnapshotId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.backup.RestoreSource;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -228,7 +228,8 @@ class BackupScenarioTest {
     assertThatThrownBy(
             () ->
                 client.callOnce(
-                    BackupServiceGrpc.getOpenBackupMethod(), OpenBackupRequest.getDefaultInstance()))
+                    BackupServiceGrpc.getOpenBackupMethod(),
+                    OpenBackupRequest.getDefaultInstance()))
         .hasMessageContaining("partition");
 
     probe.stop();

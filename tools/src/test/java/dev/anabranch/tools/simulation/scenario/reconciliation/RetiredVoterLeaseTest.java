@@ -37,12 +37,17 @@ class RetiredVoterLeaseTest extends ThreeSiteFixture {
     scenario.runFor(SETTLING_TIME);
 
     assertThat(List.of(east, central))
-        .filteredOn(site -> site.getClient().describeNamespace().getLease().getRemainingMillis() > 0)
+        .filteredOn(
+            site -> site.getClient().describeNamespace().getLease().getRemainingMillis() > 0)
         .map(SimulatedSite::getName)
         .singleElement()
         .isNotEqualTo(isolatedSiteName);
     assertThat(
-            scenario.getSite(isolatedSiteName).getClient().describeNamespace().getWritablePartitionCount())
+            scenario
+                .getSite(isolatedSiteName)
+                .getClient()
+                .describeNamespace()
+                .getWritablePartitionCount())
         .isZero();
   }
 }
