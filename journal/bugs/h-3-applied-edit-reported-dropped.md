@@ -4,5 +4,6 @@
 - **Cause:** A re-injected update or patch counted as dropped if a later edit had superseded its paused state, although the rest of it applied.
 - **Fix:** Only an edit that is wholly superseded is dropped.
 - **Remains:** A trigger or backfill whose workflow completed at the old site is listed as dropped if the schedule was deleted meanwhile. The
-  re-injection cannot see that workflow, which is in another partition.
+  re-injection cannot see that workflow, which is in another partition. Two fixes were rejected on paper. The losing branch's own record has no outcome,
+  because a close that is not confirmed is not stored. Counting the trigger as applied if that branch had planned its start would hide a workflow that never ran.
 - **Test:** `ScheduleRollbackScenarioTest.strandedUpdateThatLosesOnlyItsPauseIsNotReportedAsDropped`

@@ -150,6 +150,9 @@ public final class ActivityApplier {
                 .setScheduledTimeMillis(
                     activity.getScheduledTimeMillis() + modified.getPausedMillis());
           }
+          if (modified.getClearsHeartbeatDetails()) {
+            activity.clearHeartbeatDetails();
+          }
           if (modified.hasOptions()) {
             ActivityOptionsCodec.replaceOptions(activity, modified.getOptions());
           }

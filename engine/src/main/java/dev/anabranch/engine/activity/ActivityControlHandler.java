@@ -71,13 +71,18 @@ public final class ActivityControlHandler {
             request.getUnpauseAll());
     for (PendingActivity activity : selectActivities(decision, selector)) {
       if (activity.hasPause()) {
+        // The attempt continues, so its later heartbeats must survive its end.
+        boolean resetsAtOnce =
+            Activities.isRunning(activity)
+                && decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
         appendChange(
             decision,
             activity,
             ActivityModified.newBuilder()
                 .setUnpause(true)
                 .setResetAttempts(request.getResetAttempts())
-                .setResetHeartbeat(request.getResetHeartbeat())
+                .setResetHeartbeat(request.getResetHeartbeat() && !resetsAtOnce)
+                .setClearsHeartbeatDetails(request.getResetHeartbeat() && resetsAtOnce)
                 .setRetryTimeMillis(getJitteredTimeMillis(decision, request.getJitter())));
       }
     }

@@ -2,7 +2,6 @@ package dev.anabranch.engine.run;
 
 import static io.temporal.api.enums.v1.ContinueAsNewInitiator.CONTINUE_AS_NEW_INITIATOR_CRON_SCHEDULE;
 import static io.temporal.api.enums.v1.ContinueAsNewInitiator.CONTINUE_AS_NEW_INITIATOR_RETRY;
-import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_CANCEL_REQUESTED;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_RETRY_POLICY_NOT_SET;
 
 import dev.anabranch.engine.state.Decision;
@@ -67,9 +66,6 @@ final class Successors {
     RunState run = decision.getRun();
     if (!run.getStart().hasRetryPolicy()) {
       return RetryOutcome.stop(RETRY_STATE_RETRY_POLICY_NOT_SET);
-    }
-    if (run.getCancelRequested()) {
-      return RetryOutcome.stop(RETRY_STATE_CANCEL_REQUESTED);
     }
     return RetryPolicies.evaluatePolicy(
         run.getStart().getRetryPolicy(),

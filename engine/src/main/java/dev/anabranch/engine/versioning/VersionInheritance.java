@@ -94,12 +94,11 @@ public final class VersionInheritance {
       Decision decision, RunState run, String queueName) {
     VersioningOverride override = run.getVersioning().getInfo().getVersioningOverride();
     boolean isInherited =
-        override.getAutoUpgrade()
-            || (override.hasPinned()
-                && override
-                    .getPinned()
-                    .getVersion()
-                    .equals(getInheritedVersion(decision, run, queueName)));
+        override.hasPinned()
+            && override
+                .getPinned()
+                .getVersion()
+                .equals(getInheritedVersion(decision, run, queueName));
     return isInherited ? override : VersioningOverride.getDefaultInstance();
   }
 }

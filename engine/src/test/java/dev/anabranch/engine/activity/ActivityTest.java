@@ -163,6 +163,23 @@ class ActivityTest {
   }
 
   @Test
+  void unpauseThatResetsTheHeartbeatKeepsLaterHeartbeats() {
+    branch.completeTask(scheduleActivity("book"));
+    TaskToken token = branch.startActivity(SCHEDULED_EVENT_ID);
+    branch.recordHeartbeat(token, "before");
+    var pause = PauseActivityRequest.newBuilder().setId("book").build();
+    branch.execute(decision -> ActivityControlHandler.pauseActivities(decision, pause));
+
+    var unpause = UnpauseActivityRequest.newBuilder().setId("book").setResetHeartbeat(true).build();
+    branch.execute(decision -> ActivityControlHandler.unpauseActivities(decision, unpause));
+
+    assertThat(branch.getRun().getActivities(0).hasHeartbeatDetails()).isFalse();
+    branch.recordHeartbeat(token, "after");
+    branch.failActivity(token, "Lost");
+    assertThat(toText(branch.getRun().getActivities(0).getHeartbeatDetails())).isEqualTo("after");
+  }
+
+  @Test
   void holdsAPausedActivityUntilItIsUnpaused() {
     branch.completeTask(scheduleActivity("book"));
     TaskToken token = branch.startActivity(SCHEDULED_EVENT_ID);

@@ -235,4 +235,14 @@ class RunLifecycleTest {
     assertThat(RunDescriptions.describeRun("shipment", branch.getRun()).getPendingActivitiesList())
         .hasSize(1);
   }
+
+  @Test
+  void retriesARunThatFailsAfterACancellationRequest() {
+    branch.start(request -> request.getRetryPolicyBuilder().setMaximumAttempts(2));
+    branch.requestCancel();
+    branch.completeTask(failRun("CleanupFailed"));
+
+    assertThat(Runs.isOpen(branch.getRun())).isTrue();
+    assertThat(branch.getRun().getStart().getAttempt()).isEqualTo(2);
+  }
 }

@@ -103,6 +103,17 @@ class VersioningTest {
   }
 
   @Test
+  void autoUpgradeOverrideEndsWithItsRun() {
+    completePinnedTask(OLD_VERSION);
+    setOverride(branch, VersioningOverride.newBuilder().setAutoUpgrade(true).build());
+    branch.signal("continue");
+
+    completePinnedTask(NEW_VERSION, Commands.continueAsNew());
+
+    assertThat(branch.getRun().getVersioning().getInfo().hasVersioningOverride()).isFalse();
+  }
+
+  @Test
   void oneTimeOverrideEndsWithATaskOfItsVersion() {
     VersioningOverride.Builder override = VersioningOverride.newBuilder();
     override.getOneTimeBuilder().setTargetDeploymentVersion(VersionIds.toVersion(OLD_VERSION));

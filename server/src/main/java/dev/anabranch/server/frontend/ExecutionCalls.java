@@ -11,8 +11,10 @@ import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
+import io.temporal.api.history.v1.History;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
@@ -27,6 +29,14 @@ import java.util.function.Function;
 
 /** The client calls that name one workflow by its ID. */
 final class ExecutionCalls {
+  private static final ByteString FIRST_PAGE_TOKEN = ByteString.copyFromUtf8("first-page");
+  private static final ByteString EMPTY_FIRST_PAGE =
+      GetWorkflowExecutionHistoryResponse.newBuilder()
+          .setHistory(History.getDefaultInstance())
+          .setNextPageToken(FIRST_PAGE_TOKEN)
+          .build()
+          .toByteString();
+
   private final WorkflowRouter router;
   private final ReplicaReader reader;
   private final CacheEvictions evictions;
@@ -181,7 +191,24 @@ final class ExecutionCalls {
                     context));
   }
 
+  /** A long poll outlasts any lag by empty pages, because an SDK retries an error only briefly. */
   private CompletableFuture<ByteString> getHistory(
+      GetWorkflowExecutionHistoryRequest request, CallContext context) {
+    if (request.getNextPageToken().equals(FIRST_PAGE_TOKEN)) {
+      return getHistory(request.toBuilder().clearNextPageToken().build(), context);
+    }
+    CompletableFuture<ByteString> page = readPage(request, context);
+    if (!request.getWaitNewEvent() || !request.getNextPageToken().isEmpty()) {
+      return page;
+    }
+    return page.exceptionallyCompose(
+        failure ->
+            ReplicaReader.isNotReplicated(failure)
+                ? CompletableFuture.completedFuture(EMPTY_FIRST_PAGE)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<ByteString> readPage(
       GetWorkflowExecutionHistoryRequest request, CallContext context) {
     WorkflowKey key = resolveKey(request.getNamespace(), request.getExecution());
     boolean awaitsResult =

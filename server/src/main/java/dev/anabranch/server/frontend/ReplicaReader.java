@@ -32,6 +32,8 @@ final class ReplicaReader {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final int MAX_RETRY_COUNT = 200;
+  private static final String NOT_REPLICATED_MESSAGE =
+      "The run has not replicated from the active site yet.";
 
   private final WorkflowRouter router;
   private final EventLoop loop;
@@ -80,12 +82,19 @@ final class ReplicaReader {
               if (retryCount == 0
                   || context.isCancelled()
                   || context.getReplyTime().compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
-                throw new ApiException(
-                    Code.UNAVAILABLE, "The run has not replicated from the active site yet.");
+                throw new ApiException(Code.UNAVAILABLE, NOT_REPLICATED_MESSAGE);
               }
               return Futures.awaitDelay(loop, RETRY_DELAY)
                   .thenCompose(_ -> readAfterArrival(read, context, retryCount - 1));
             });
+  }
+
+  /** Returns whether {@code failure} ended the wait for a run that the active site has. */
+  static boolean isNotReplicated(Throwable failure) {
+    return ApiException.fromFailure(failure)
+        .getStatus()
+        .getMessage()
+        .equals(NOT_REPLICATED_MESSAGE);
   }
 
   private static boolean isNotFound(Throwable failure) {

@@ -15,6 +15,7 @@ import io.temporal.api.deployment.v1.WorkerDeploymentVersionInfo.VersionTaskQueu
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +30,8 @@ public final class TaskRoutingBuilder {
   private static final Duration REGISTRATION_PERIOD = Duration.ofSeconds(30);
 
   private final Map<VersionTaskQueueInfo, QueueRouting.Builder> queues = new LinkedHashMap<>();
+
+  private final Map<VersionTaskQueueInfo, Timestamp> currentVersionTimes = new HashMap<>();
 
   private TaskRoutingBuilder() {}
 
@@ -110,6 +113,8 @@ public final class TaskRoutingBuilder {
         deployment.getInfo().getRoutingConfig().getCurrentDeploymentVersion();
     for (VersionTaskQueueInfo queue : listQueues(deployment, current)) {
       getQueue(queue).setCurrentVersionId(VersionIds.fromVersion(current));
+      currentVersionTimes.put(
+          queue, deployment.getInfo().getRoutingConfig().getCurrentVersionChangedTime());
     }
   }
 
@@ -123,10 +128,25 @@ public final class TaskRoutingBuilder {
     // A ramp to unversioned workers applies to the queues of the current version.
     for (VersionTaskQueueInfo queue :
         listQueues(deployment, config.hasRampingDeploymentVersion() ? ramping : current)) {
+      if (hasEndedUnderEarlierRule(deployment, queue)) {
+        continue;
+      }
       getQueue(queue)
           .setRampingVersionId(VersionIds.fromVersion(ramping))
           .setRampPercentage(config.getRampingVersionPercentage());
     }
+  }
+
+  /** See {@code WorkerDeploymentRecord.independent_ramp_time_millis}. */
+  private boolean hasEndedUnderEarlierRule(
+      WorkerDeploymentRecord deployment, VersionTaskQueueInfo queue) {
+    RoutingConfig config = deployment.getInfo().getRoutingConfig();
+    Timestamp rampTime = config.getRampingVersionPercentageChangedTime();
+    return Timestamps.toMillis(rampTime) != deployment.getIndependentRampTimeMillis()
+        && Timestamps.compare(currentVersionTimes.getOrDefault(queue, rampTime), rampTime) > 0
+        && !getQueue(queue)
+            .getCurrentVersionId()
+            .equals(VersionIds.fromVersion(config.getCurrentDeploymentVersion()));
   }
 
   private static List<VersionTaskQueueInfo> listQueues(

@@ -214,6 +214,8 @@ public final class WorkerDeploymentEditor {
     routing
         .setRampingVersionPercentage(percentage)
         .setRampingVersionPercentageChangedTime(getRoutingTime());
+    deployment.setIndependentRampTimeMillis(
+        Timestamps.toMillis(routing.getRampingVersionPercentageChangedTime()));
     finishRoutingChange();
   }
 

@@ -248,10 +248,10 @@ final class ScheduleActions {
             .anyMatch(action -> !action.getManualRequestId().isEmpty());
   }
 
-  /** Returns whether a buffered action has {@code policy}. */
+  /** Returns whether a buffered action that can still start has {@code policy}. */
   static boolean hasBufferedPolicy(ScheduleEditor schedule, ScheduleOverlapPolicy policy) {
     return schedule.getProgress().getBufferedActionsList().stream()
-        .anyMatch(action -> action.getOverlapPolicy() == policy);
+        .anyMatch(action -> action.getOverlapPolicy() == policy && canStart(schedule, action));
   }
 
   /** Returns whether {@code action} is buffered or starting, or has yet to be buffered. */

@@ -67,8 +67,8 @@ final class SpecTimes {
     List<Timestamp> times = new ArrayList<>();
     long nominalMillis = afterMillis;
     while (times.size() < maxCount && !isOverBudget()) {
-      nominalMillis = getNextTime(nominalMillis);
-      if (nominalMillis == NEVER || nominalMillis > endMillis) {
+      nominalMillis = getNextTime(nominalMillis, endMillis);
+      if (nominalMillis == NEVER) {
         break;
       }
       times.add(Times.toTimestamp(addJitter(nominalMillis)));
@@ -78,8 +78,13 @@ final class SpecTimes {
 
   /** Returns the first nominal time after {@code afterMillis}, or {@link #NEVER}. */
   long getNextTime(long afterMillis) {
+    return getNextTime(afterMillis, NEVER);
+  }
+
+  private long getNextTime(long afterMillis, long maxMillis) {
     long millis = Math.max(afterMillis, Times.toMillis(spec.getStartTime()) - 1);
-    long endMillis = spec.hasEndTime() ? Times.toMillis(spec.getEndTime()) : NEVER - 1;
+    long endMillis =
+        Math.min(maxMillis, spec.hasEndTime() ? Times.toMillis(spec.getEndTime()) : NEVER - 1);
     long comparisonLimit = comparisonCount + MAX_COMPARISON_COUNT;
     while (comparisonCount < comparisonLimit) {
       long candidate = getNextMatch(millis);

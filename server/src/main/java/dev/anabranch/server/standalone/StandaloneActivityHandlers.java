@@ -121,6 +121,8 @@ final class StandaloneActivityHandlers {
   private static DescribeActivityExecutionResponse describeRun(
       RunState run, DescribeActivityExecutionRequest request) {
     ActivityExecutionInfo.Builder info = StandaloneActivityDescriptions.describeActivity(run);
+    // A run whose start has rolled back has no activity.
+    info.setActivityId(request.getActivityId());
     // The Go SDK dereferences this field without a check.
     info.setSearchAttributes(ActivityIndex.removeIndexFields(run.getSearchAttributes()));
     var response =

@@ -13,6 +13,8 @@ import io.temporal.api.deployment.v1.WorkerDeploymentVersionInfo;
 import io.temporal.api.enums.v1.TaskQueueType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Version v1 polls for both kinds of task, and v2 for workflow tasks only. */
 class TaskRoutingBuilderTest {
@@ -84,6 +86,23 @@ class TaskRoutingBuilderTest {
     v2.setFirstActivationTime(Timestamps.fromSeconds(2));
 
     assertThat(selectActivityTarget()).isEqualTo("steps:a1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, shipping:v1", "false, steps:a1"})
+  void laterCurrentVersionEndsOnlyARampOfAnEarlierRelease(
+      boolean isEarlierRelease, String expectedId) {
+    setCurrentVersion(shipping, v1);
+    getConfig(steps)
+        .setRampingDeploymentVersion(
+            addVersion(steps, "steps:a1", TASK_QUEUE_TYPE_ACTIVITY).getDeploymentVersion())
+        .setRampingVersionPercentage(100)
+        .setRampingVersionPercentageChangedTime(Timestamps.fromSeconds(3));
+    steps.setIndependentRampTimeMillis(isEarlierRelease ? 0 : 3_000);
+    getConfig(shipping).setCurrentVersionChangedTime(Timestamps.fromSeconds(4));
+    v2.setFirstActivationTime(Timestamps.fromSeconds(2));
+
+    assertThat(selectActivityTarget()).isEqualTo(expectedId);
   }
 
   private static RoutingConfig.Builder getConfig(WorkerDeploymentRecord.Builder deployment) {

@@ -47,6 +47,16 @@ final class SpecTimesTest {
   }
 
   @Test
+  void searchOfARangeEndsWithItAlthoughExclusionsHideAllTimes() {
+    ScheduleSpec.Builder spec = createSpec("@every 2s");
+    spec.addExcludeCalendarBuilder().setSecond("0-58/2").setMinute("*").setHour("*");
+    SpecTimes times = new SpecTimes(SpecNormalizer.normalizeSpec(spec.build()), "nightly");
+
+    assertThat(times.listTimes(0, 60_000, 10)).isEmpty();
+    assertThat(times.isOverBudget()).isFalse();
+  }
+
+  @Test
   void fieldWithTooManyRangesIsRefused() {
     ScheduleSpec spec = createSpec("1,".repeat(1_000) + "2 * * * *").build();
 

@@ -23,6 +23,7 @@ import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.DescribeScheduleRequest;
 import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
@@ -169,9 +170,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
             requests.createFailover(targetSite, /* isForced= */ true));
     List<CompletableFuture<GetWorkflowExecutionHistoryResponse>> results = new ArrayList<>();
     for (int readIndex = 0; readIndex < 100; readIndex++) {
-      results.add(
-          channel.callWithRetries(
-              WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
+      results.add(readLastPage(channel, request));
       scenario.runFor(Duration.ofMillis(100));
     }
     hold.heal();
@@ -202,6 +201,52 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     assertThat(retryError.getCode()).isEqualTo(Code.UNAVAILABLE);
     assertThat(catchApiException(() -> sendSignal(east, "tracking")).getCode())
         .isEqualTo(Code.NOT_FOUND);
+  }
+
+  /** A Core client retries an error for only 10 s, and follows page tokens without a limit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitForAResultOutlastsTheLagWithoutAnError(boolean hasRunId) {
+    scenario.runFor(Duration.ofSeconds(1));
+    east.startWorker();
+    NetworkFault hold =
+        scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+    String runId = west.getClient().startWorkflow(WORKFLOW_ID);
+    var request =
+        scenario
+            .getRequests()
+            .createHistoryRequest(
+                RequestFactory.createExecution(WORKFLOW_ID, hasRunId ? runId : ""))
+            .toBuilder()
+            .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
+            .setWaitNewEvent(true);
+    var method = WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod();
+    for (int pageIndex = 0; pageIndex < 2; pageIndex++) {
+      var page = west.getClient().callOnce(method, request.build());
+      assertThat(page.getHistory().getEventsList()).isEmpty();
+      assertThat(page.getNextPageToken()).isNotEmpty();
+      request.setNextPageToken(page.getNextPageToken());
+    }
+
+    hold.heal();
+
+    assertThat(west.getClient().callOnce(method, request.build()).getHistory().getEventsList())
+        .singleElement()
+        .matches(HistoryEvent::hasWorkflowExecutionCompletedEventAttributes);
+  }
+
+  /** Follows page tokens, as an SDK's wait for a result does. */
+  private static CompletableFuture<GetWorkflowExecutionHistoryResponse> readLastPage(
+      ApiChannel channel, GetWorkflowExecutionHistoryRequest request) {
+    return channel
+        .callWithRetries(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request)
+        .thenCompose(
+            page ->
+                page.getNextPageToken().isEmpty()
+                    ? CompletableFuture.completedFuture(page)
+                    : readLastPage(
+                        channel,
+                        request.toBuilder().setNextPageToken(page.getNextPageToken()).build()));
   }
 
   private void createSchedule() {

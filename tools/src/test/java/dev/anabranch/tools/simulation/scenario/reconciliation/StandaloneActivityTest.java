@@ -160,6 +160,28 @@ class StandaloneActivityTest extends ThreeSiteFixture {
   }
 
   @Test
+  void runWhoseStartRolledBackIsDescribedWithItsActivityId() {
+    east.holdReplication();
+    String lostRunId = startActivity(east, createStart("first")).getRunId();
+    central.getClient().failOverByForce();
+    startActivity(central, createStart("second"));
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(10));
+    var request =
+        DescribeActivityExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setActivityId(ACTIVITY_ID)
+            .setRunId(lostRunId);
+
+    var description =
+        central
+            .getClient()
+            .call(WorkflowServiceGrpc.getDescribeActivityExecutionMethod(), request.build());
+
+    assertThat(description.getInfo().getActivityId()).isEqualTo(ACTIVITY_ID);
+  }
+
+  @Test
   void strandedResultIsSalvaged() {
     startActivity(east, createStart("first").setStartToCloseTimeout(Durations.fromSeconds(15)));
     scenario.awaitReplication();
