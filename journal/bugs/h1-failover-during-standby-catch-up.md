@@ -21,3 +21,20 @@
   standby has reached it; or it dies within 5 s of a start with empty disks, when the global group has no majority that remembers its log.
 - **Cost:** a returning site is attached one round trip later, or a minute later if one of its partitions has no leader. A
   limit of 10 s failed `failover` seed 4 on overloaded cores, where the nodes took 20 s from the lease to readiness.
+
+## Times from the active site's kill to the next acknowledged write
+
+Three sites of one node shared four cores of a heavily loaded machine, without link delays. The namespace was multi-site, and the standby missed 20 signals.
+Each time is one run. In every run with a takeover, the new active site had all acknowledged signals.
+
+| The delay counts from | Standby | 1 s | 5 s | 15 s |
+| --- | --- | --- | --- | --- |
+| The standby's `/ready` (a1dfd71c) | Restarted | 8.7 s | 5.6 s* | 5.7 s* |
+| | Wiped | 13.7 s | 5.9 s* | 6.2 s* |
+| The launch of its process (bb037bd2) | Restarted | none within 60 s | 9.2 s | 6.3 s* |
+| | Wiped | none within 60 s | 14.1 s | 6.1 s* |
+
+\* The standby had caught up, and took over itself. Otherwise the third site did.
+
+One second after its launch, the standby had not yet rejoined the global group, so two sites were down at once. The group waited for the killed site, as
+`namespace describe` said. That wait is among the known issues. Nothing was lost after that site's return.
