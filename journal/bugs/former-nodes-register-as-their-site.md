@@ -7,6 +7,6 @@
 - **Fix.** An incarnation that has never had the lease registers only when a majority of voters knows of no lease of its site. Until then it serves and confirms nothing, and logs why.
   One that has had the lease can still register again, so that a site that was isolated meanwhile displaces such nodes as before.
 - **Test.** `DuplicateSiteTest`. Both cases failed before.
-- **Remaining.** Such nodes still elect leaders among themselves, and empty ones compete for the site's seats among the global voters until they halt. They serve if the deployment
+- **Remaining.** Such nodes still elect leaders among themselves. They serve if the deployment
   has one site, or if the live nodes have no lease either: both look exactly like a restart or a restore.
 - **Cost.** A site that starts with empty or restored disks within 5 s of its stop registers when its former lease has ended.

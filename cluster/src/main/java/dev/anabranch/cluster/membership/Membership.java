@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -36,6 +37,7 @@ public final class Membership {
   private final ElectionWaits electionWaits;
   private final GlobalScopeSurvey scopeSurvey;
   private Predicate<String> isRetiredSite = _ -> false;
+  private BooleanSupplier hasLease = () -> true;
 
   /** Blocks while it reads the stored site state from {@code disk}. */
   public Membership(
@@ -63,7 +65,13 @@ public final class Membership {
         new GlobalScopeSurvey(loop, transport, router, view, replicaHost.getFoundingFilter());
     hostController(
         new SiteController.Context(
-            options, runtime.getClock(), runtime.getRandom(), transport, router, view));
+            options,
+            runtime.getClock(),
+            runtime.getRandom(),
+            transport,
+            router,
+            view,
+            () -> hasLease.getAsBoolean()));
     for (GroupKind kind : GroupKind.values()) {
       hostReconciler(kind, runtime.getClock());
     }
@@ -93,6 +101,11 @@ public final class Membership {
    */
   public void setRetirementCheck(Predicate<String> isRetired) {
     isRetiredSite = isRetired;
+  }
+
+  /** Call it before {@link #start}. Only a site with its lease changes its global voters. */
+  public void setLeaseCheck(BooleanSupplier leaseCheck) {
+    hasLease = leaseCheck;
   }
 
   /** Starts the local replicas, and founds or joins the site in the background. */

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class Rebalancer {
   private final Transport transport;
   private final MemberTracker tracker;
   private final Topology topology;
+  private final BooleanSupplier hasLease;
   private final String site;
   private final Set<GroupId> calledGroups = new HashSet<>();
   private long tickCount;
@@ -50,12 +52,14 @@ final class Rebalancer {
       GroupRouter router,
       Transport transport,
       MemberTracker tracker,
-      Topology topology) {
+      Topology topology,
+      BooleanSupplier hasLease) {
     this.loop = loop;
     this.router = router;
     this.transport = transport;
     this.tracker = tracker;
     this.topology = topology;
+    this.hasLease = hasLease;
     this.site = topology.getLocalNode().site();
   }
 
@@ -185,9 +189,13 @@ final class Rebalancer {
         && tracker.isAvailableFor(preferredLeader.name(), STABLE_UPTIME);
   }
 
-  /** A step that fails is requested again by a later tick. */
+  /**
+   * A step that fails is requested again by a later tick. Nodes that others have replaced have no
+   * lease, and must not become their site's global voters again.
+   */
   private void requestStep(GroupId group, List<NodeId> voters, @Nullable NodeId leader) {
-    if (!calledGroups.add(group)) {
+    if ((group.kind() == GroupKind.GLOBAL_METADATA && !hasLease.getAsBoolean())
+        || !calledGroups.add(group)) {
       return;
     }
     ReconcileGroupRequest.Builder request =

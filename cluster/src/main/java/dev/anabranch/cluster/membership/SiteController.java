@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,13 @@ final class SiteController implements GroupLeader {
     this.site = options.localNode().site();
     this.tracker = new MemberTracker(context.clock(), view);
     this.rebalancer =
-        new Rebalancer(session.getLoop(), context.router(), context.transport(), tracker, view);
+        new Rebalancer(
+            session.getLoop(),
+            context.router(),
+            context.transport(),
+            tracker,
+            view,
+            context.hasLease());
     this.slowNodeDetector = new SlowNodeDetector(context.clock(), tracker);
     this.lostPartitionDetector = new LostPartitionDetector(tracker);
     this.stagedState = state;
@@ -88,7 +95,8 @@ final class SiteController implements GroupLeader {
       RandomGenerator random,
       Transport transport,
       GroupRouter router,
-      ClusterView view) {}
+      ClusterView view,
+      BooleanSupplier hasLease) {}
 
   /** The founding state is not stored: every founder has it, and the first change stores a row. */
   static CompletableFuture<SiteController> loadController(LeaderSession session, Context context) {

@@ -73,6 +73,11 @@ public final class FailoverModule {
     return context.cache();
   }
 
+  /** Returns whether this node has its site's lease. A deployment of one site needs none. */
+  public boolean hasLease() {
+    return !context.isMultiSite() || authority.getRemainingLeaseNanos() > 0;
+  }
+
   public NamespaceAuthority getAuthority() {
     return authority;
   }

@@ -75,6 +75,9 @@ final class DuplicateSiteTest {
       }
       scenario.runFor(Duration.ofMillis(200));
     }
+    assertThat(currentNode.findNode().getMembership().getTopology().getGlobalVoters())
+        .hasSize(9)
+        .doesNotContain(founders.getFirst().getNodeId());
     cut.heal();
     scenario.runFor(SETTLING_TIME);
     createClient(currentNode, Scenario.NAMESPACE).signalWorkflow("shipment", "released");

@@ -52,6 +52,48 @@ final class SiteRebuildScenarioTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {5, 25, 45})
+  void retiredNodesThatStartAgainDoNotStopTheReplacementOfTheirVoters(int delaySeconds) {
+    ScenarioOptions options = ScenarioOptions.DEFAULT;
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite west = scenario.getSite("west");
+    // The invariants need the retired groups to have other terms and indexes than their successors.
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      west.killNodes();
+      west.startNodes();
+      scenario.runFor(Duration.ofSeconds(60));
+    }
+    List<SimulatedNode> retiredNodes = west.getNodes();
+    west.cutPower();
+    var images = west.copyDisks();
+    scenario.runFor(Duration.ofSeconds(10));
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("west").build());
+    west.rebuildWithNewNodeNames();
+    scenario.runFor(Duration.ofSeconds(delaySeconds));
+
+    for (int index = 0; index < retiredNodes.size(); index++) {
+      SimulatedNode node = retiredNodes.get(index);
+      node.getMachine().getDisk().restoreImage(images.get(index));
+      node.getMachine().expectHalts(_ -> true);
+      node.recommission();
+    }
+    scenario.runFor(Duration.ofSeconds(90));
+
+    var observer = requireNonNull(east.getNodes().getFirst().findNode());
+    for (int second = 0; second < 30; second++) {
+      scenario.runFor(Duration.ofSeconds(1));
+      assertThat(observer.getMembership().getTopology().getGlobalVoters())
+          .filteredOn(voter -> voter.site().equals("west"))
+          .extracting(NodeId::name)
+          .containsExactly("west-4", "west-5", "west-6");
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void siteRebuiltWithNewNodeNamesReplacesItsGlobalVoters(int nodesPerSite) {
     ScenarioOptions options = ScenarioOptions.DEFAULT.withNodesPerSite(nodesPerSite);
