@@ -20,6 +20,7 @@ import io.temporal.api.schedule.v1.ScheduleActionResult;
 import io.temporal.api.schedule.v1.ScheduleInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,18 +85,14 @@ final class ScheduleActions {
    */
   static void dropExpiredActions(ScheduleEditor schedule, long nowMillis) {
     ScheduleProgress.Builder progress = schedule.getProgress();
-    List<ScheduledAction> remaining =
-        progress.getBufferedActionsList().stream()
-            .filter(
-                action ->
-                    action.getOverlapPolicy() != ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP
-                        || !action.getManualRequestId().isEmpty()
-                        || schedule.isInCatchUpWindow(action.getDueTimeMillis(), nowMillis))
-            .toList();
-    long missedCount = progress.getBufferedActionsCount() - remaining.size();
+    int missedCount =
+        removeSkippableActions(
+            progress,
+            action ->
+                action.getManualRequestId().isEmpty()
+                    && !schedule.isInCatchUpWindow(action.getDueTimeMillis(), nowMillis));
     ScheduleInfo.Builder info = progress.getInfoBuilder();
     info.setMissedCatchupWindow(info.getMissedCatchupWindow() + missedCount);
-    progress.clearBufferedActions().addAllBufferedActions(remaining);
   }
 
   /** Records the outcome of a starting action. {@code start} is null if it was refused. */
@@ -127,12 +124,43 @@ final class ScheduleActions {
     int index = findAction(progress.getBufferedActionsList(), action);
     if (index >= 0) {
       progress.removeBufferedActions(index);
+      skipLaterBackfillActions(progress, action);
     }
     schedule.getActionLimit().countAction(action);
     addResult(schedule, action, closed.execution(), closed.status(), decision.getTimeMillis());
     if (action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
       pauseOnFailure(decision, schedule, closed);
     }
+  }
+
+  /**
+   * The old site skipped the times that it had buffered with {@code started}, while that one ran.
+   */
+  private static void skipLaterBackfillActions(
+      ScheduleProgress.Builder progress, ScheduledAction started) {
+    if (started.getManualRequestId().isEmpty()
+        || started.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
+      return;
+    }
+    int skippedCount =
+        removeSkippableActions(
+            progress, action -> action.getManualRequestId().equals(started.getManualRequestId()));
+    progress
+        .getInfoBuilder()
+        .setOverlapSkipped(progress.getInfo().getOverlapSkipped() + skippedCount);
+  }
+
+  /** Removes the buffered actions under {@code SKIP} that match, and returns their count. */
+  private static int removeSkippableActions(
+      ScheduleProgress.Builder progress, Predicate<ScheduledAction> condition) {
+    List<ScheduledAction> remaining = new ArrayList<>(progress.getBufferedActionsList());
+    remaining.removeIf(
+        action ->
+            action.getOverlapPolicy() == ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP
+                && condition.test(action));
+    int removedCount = progress.getBufferedActionsCount() - remaining.size();
+    progress.clearBufferedActions().addAllBufferedActions(remaining);
+    return removedCount;
   }
 
   private static void addResult(

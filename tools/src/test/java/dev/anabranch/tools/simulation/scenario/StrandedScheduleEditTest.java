@@ -2,6 +2,7 @@ package dev.anabranch.tools.simulation.scenario;
 
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.deleteSchedule;
@@ -18,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
@@ -174,6 +176,29 @@ final class StrandedScheduleEditTest {
         .flatMap(RollbackRecord::getInputsList)
         .map(RolledBackInput::getOutcome)
         .containsExactly(InputOutcome.INPUT_OUTCOME_LATE);
+  }
+
+  @Test
+  void backfillUnderSkipStartsNoTimeThatTheOldSiteHadSkipped() {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    cutReplication();
+    scenario.getSite("east").startWorker();
+    SchedulePatch.Builder backfill = SchedulePatch.newBuilder();
+    backfill
+        .addBackfillRequestBuilder()
+        .setStartTime(Timestamps.fromSeconds(10))
+        .setEndTime(Timestamps.fromSeconds(14));
+    patchSchedule(east, backfill);
+    scenario.runFor(Duration.ofSeconds(5));
+
+    west.failOverByForce();
+    updateSchedule(west, each -> each.getStateBuilder().setNotes("the winning branch"));
+    reconcileSites();
+
+    assertThat(west.listRuns())
+        .map(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_COMPLETED);
+    assertThat(describeSchedule(west).getInfo().getOverlapSkipped()).isEqualTo(2);
   }
 
   private void cutReplication() {
