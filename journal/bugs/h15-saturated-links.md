@@ -13,7 +13,9 @@ The simulator limited the active site's links to 1 or 10 Mbit/s, with 1 or 8 par
 | Shrink while the renewal is late, and grow slowly | 4. Rejected: an election or a busy node would throttle replication just before a failover |
 | Shrink only if a segment is overdue too, and grow slowly | 4: three of the four cases at 10 times, and one at 4 times |
 
+On real processes with links of 1 Mbit/s and writes at twice that rate, 0.2.0 failed over and refused 130 of 200 signals. This release refused none. Each is one run.
+
 - **Test:** `UnattendedFailoverTest.siteKeepsItsLeaseOnSaturatedLinks`, formerly an expected failure.
 - **Remaining:** if the writes suddenly exceed the link severalfold, the queue is too long before any delay shows. That is an expected failure in the same class. A sender cannot
   take back what it has queued, and one payload of 2 MB takes 16 s at 1 Mbit/s. The pages of snapshots are not throttled.
-- **Cost:** after such a delay, a partition needs about 35 round trips to regain its full window. Not measured on real processes.
+- **Cost:** after such a delay, a partition needs about 35 round trips to regain its full window. That was not measured.
