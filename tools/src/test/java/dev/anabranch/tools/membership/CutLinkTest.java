@@ -13,8 +13,10 @@ import dev.anabranch.tools.simulation.worker.Step;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link between two nodes of the active site is cut. Node 0 leads the site's metadata. */
 final class CutLinkTest {
@@ -77,6 +79,25 @@ final class CutLinkTest {
     scenario.waitUntil(
         "all nodes serve", () -> east.getNodes().stream().allMatch(CutLinkTest::isHealthy));
     scenario.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site of fewer than ten nodes evicts none while another is down",
+      withExceptions = AssertionError.class)
+  void oneEndLeavesServiceWhileAnotherNodeIsDown() {
+    Scenario scenario =
+        Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(5));
+    List<SimulatedNode> nodes = scenario.getSite("east").getNodes();
+    nodes.get(2).getMachine().killProcess();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchOneWay(nodes.get(3).getNodeId(), nodes.get(4).getNodeId()));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(nodes.subList(3, 5)).anyMatch(node -> !isHealthy(node));
   }
 
   private static boolean isHealthy(SimulatedNode node) {
