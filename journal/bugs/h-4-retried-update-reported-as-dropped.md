@@ -17,3 +17,7 @@ sends to a later chain on purpose counts as the retry. The counter of dropped in
 **Regression (k-2):** The first version also took the re-injected copy of an equal update of another chain for a retry, which hid a dropped
 update (found by an independent tester, a model). The retry must have been first accepted under a later version:
 `RepeatedUpdateTest.reinjectedUpdateIsNoRetryOfAnEqualUpdateOfTheNextChain`.
+
+**Open:** If a failback makes the first attempt win and the retry lose, the retry is reported as dropped although the update has taken effect (a model saw it in a load with
+the checker). Counting earlier versions too would take an equal update of an earlier chain for the first attempt, and hide a real drop. Not tried.
+`RetriedUpdateReportTest.lostRetryIsAcceptedIfTheFirstAttemptWinsAfterAFailback` is an expected failure.

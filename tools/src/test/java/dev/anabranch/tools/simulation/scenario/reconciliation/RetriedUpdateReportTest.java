@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.InputOutcome;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stranded update is not reported as dropped if its retry has reached another chain. */
 class RetriedUpdateReportTest extends ThreeSiteFixture {
@@ -54,6 +56,23 @@ class RetriedUpdateReportTest extends ThreeSiteFixture {
     scenario.waitUntil("the purge", () -> countRows(west, PartitionTable.LATE_SIGNAL) == 0);
 
     assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only an attempt under a later version accounts for a lost one",
+      withExceptions = AssertionError.class)
+  void lostRetryIsAcceptedIfTheFirstAttemptWinsAfterAFailback() {
+    central.holdReplication();
+    String firstRunId = getCurrentRunId(east);
+    sendUpdate(central, update);
+    east.getClient().failOverByForce();
+    sendSignal(east, "fork");
+
+    finishScenario();
+    checkState(getCurrentRunId(west).equals(firstRunId), "The run of the first attempt has lost");
+
+    assertThat(getStatus(west).getDroppedInputCount()).isZero();
   }
 
   @Test
