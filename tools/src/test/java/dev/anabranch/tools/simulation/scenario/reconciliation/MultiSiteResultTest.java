@@ -47,10 +47,11 @@ class MultiSiteResultTest extends PaymentFixture {
         SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
-    sendCall(
-        east,
-        WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
-        scenario.getRequests().createTerminate(WORKFLOW_ID));
+    var _ =
+        sendCall(
+            east,
+            WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+            scenario.getRequests().createTerminate(WORKFLOW_ID));
     scenario.runFor(Duration.ofMillis(100));
 
     assertCallWaits(
@@ -79,13 +80,14 @@ class MultiSiteResultTest extends PaymentFixture {
                 .build());
     var task = startCharge(east);
     east.holdReplication();
-    sendCall(
-        east,
-        WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
-        RespondActivityTaskCompletedRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setTaskToken(task.getTaskToken())
-            .build());
+    var _ =
+        sendCall(
+            east,
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
+            RespondActivityTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(task.getTaskToken())
+                .build());
     return sendCall(
         east,
         WorkflowServiceGrpc.getPollActivityExecutionMethod(),
