@@ -1,5 +1,9 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import dev.anabranch.tools.simulation.environment.Route;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.anabranch.cluster.transport.NodeId;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
@@ -69,25 +73,12 @@ final class StrandedScheduledRunTest {
     scenario.runFor(Duration.ofSeconds(15));
     createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
     Instant time = chooseTimeOfAnotherLeader(leaders);
-    Instant laterTime =
-        Stream.iterate(time.plusSeconds(1), each -> each.plusSeconds(1))
-            .filter(
-                each ->
-                    !leaders
-                        .findLeader("shipment-" + each)
-                        .equals(leaders.findLeader("shipment-" + time)))
-            .findFirst()
-            .orElseThrow();
+    Instant laterTime = chooseLaterTime(time);
     patchSchedule(east, createTrigger(time));
     scenario.runFor(Duration.ofSeconds(2));
     leaders.holdReplicationOf("shipment-" + time);
     if (isDeleted) {
-      east.call(
-          WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
-          DeleteWorkflowExecutionRequest.newBuilder()
-              .setNamespace(Scenario.NAMESPACE)
-              .setWorkflowExecution(RequestFactory.createExecution("shipment-" + time, ""))
-              .build());
+      deleteWorkflow(east, time);
     } else {
       scenario.getSite("east").startWorker();
       east.awaitResult("shipment-" + time);
@@ -123,5 +114,60 @@ final class StrandedScheduledRunTest {
         .filteredOn(run -> !run.hasCloseTime())
         .map(run -> run.getExecution().getWorkflowId())
         .containsExactly("shipment-" + time);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The deletion of a workflow with an unconfirmed start counts at once",
+      withExceptions = AssertionError.class)
+  void skipPolicyHoldsWhenOnlyTheStartOfADeletedRunReplicatesLate() {
+    ScenarioClient east = scenario.getSite("east").getClient();
+    scenario.runFor(Duration.ofSeconds(15));
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    Instant time = chooseTimeOfAnotherLeader(leaders);
+    NodeId workflowLeader = leaders.findLeader("shipment-" + time);
+    AtomicBoolean dropsLaterFrames = new AtomicBoolean();
+    scenario
+        .getNetwork()
+        .dropFrames(
+            Route.matchReplication()
+                .and(route -> dropsLaterFrames.get() && route.source().equals(workflowLeader)),
+            1);
+    NetworkFault startHold = leaders.holdReplicationOf("shipment-" + time);
+    patchSchedule(east, createTrigger(time));
+    scenario.runFor(Duration.ofMillis(300));
+    dropsLaterFrames.set(true);
+    deleteWorkflow(east, time);
+    patchSchedule(east, createTrigger(chooseLaterTime(time)));
+    scenario.runFor(Duration.ofMillis(300));
+    startHold.heal();
+    scenario.runFor(Duration.ofMillis(300));
+
+    west.failOverByForce();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(west.listRuns()).filteredOn(run -> !run.hasCloseTime()).hasSizeLessThan(2);
+  }
+
+  /** Returns a time after {@code time} whose workflow has another partition leader. */
+  private Instant chooseLaterTime(Instant time) {
+    return
+        Stream.iterate(time.plusSeconds(1), each -> each.plusSeconds(1))
+            .filter(
+                each ->
+                    !leaders
+                        .findLeader("shipment-" + each)
+                        .equals(leaders.findLeader("shipment-" + time)))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  private static void deleteWorkflow(ScenarioClient east, Instant time) {
+      east.call(
+          WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+          DeleteWorkflowExecutionRequest.newBuilder()
+              .setNamespace(Scenario.NAMESPACE)
+              .setWorkflowExecution(RequestFactory.createExecution("shipment-" + time, ""))
+              .build());
   }
 }

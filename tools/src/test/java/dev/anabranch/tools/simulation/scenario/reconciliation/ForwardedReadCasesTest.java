@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -201,6 +202,26 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     assertThat(retryError.getCode()).isEqualTo(Code.UNAVAILABLE);
     assertThat(catchApiException(() -> sendSignal(east, "tracking")).getCode())
         .isEqualTo(Code.NOT_FOUND);
+  }
+
+  /** An HTTP/2 proxy can send the two calls of one update to different nodes. */
+  @Test
+  @ExpectedToFail(
+      value = "Only the describing node adds the conflict token",
+      withExceptions = AssertionError.class)
+  void outdatedDescriptionThatIsWrittenBackToAnotherNodeIsRefused() {
+    createSchedule();
+    scenario.awaitReplication();
+    west.isolate();
+    scenario.runFor(Duration.ofSeconds(30));
+    Schedule.Builder paused = describeSchedule(east).getSchedule().toBuilder();
+    paused.getStateBuilder().setPaused(true);
+    updateSchedule(east, paused.build());
+
+    Schedule outdated = describeSchedule(west).getSchedule();
+
+    assertThat(catchApiException(() -> updateSchedule(central, outdated)).getCode())
+        .isEqualTo(Code.FAILED_PRECONDITION);
   }
 
   /** A Core client retries an error for only 10 s, and follows page tokens without a limit. */
