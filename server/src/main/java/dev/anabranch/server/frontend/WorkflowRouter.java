@@ -51,8 +51,8 @@ public final class WorkflowRouter {
   private static final Backoff RETRY_BACKOFF =
       new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
 
-  /** Leaves a Core client half of its retry time if its node stops or its connection is cut. */
-  private static final Duration MAX_CORE_WAIT = Duration.ofSeconds(5);
+  /** A Core client retries for 10 s, and each retry waits anew. This lets it survive two cuts. */
+  private static final Duration MAX_CORE_WAIT = Duration.ofSeconds(4);
 
   private static final Duration MIN_CORE_WAIT = Duration.ofSeconds(1);
 

@@ -29,9 +29,9 @@ class LongPollDurationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "temporal-python, 70, 5",
-    "temporal-python, 15, 5",
-    "temporal-typescript, 70, 5",
+    "temporal-python, 70, 4",
+    "temporal-python, 15, 4",
+    "temporal-typescript, 70, 4",
     "temporal-go, 70, 20"
   })
   void waitForAResultEndsWithoutEvents(String sdkName, long timeoutSeconds, long expectedSeconds) {
@@ -54,7 +54,7 @@ class LongPollDurationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"temporal-python, 5", "temporal-go, 20"})
+  @CsvSource({"temporal-python, 4", "temporal-go, 20"})
   void waitForAnUpdateEndsWithoutAnOutcome(String sdkName, long expectedSeconds) {
     var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "book");
 

@@ -1,9 +1,5 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.tools.simulation.environment.Route;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.anabranch.cluster.transport.NodeId;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
@@ -15,16 +11,20 @@ import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTIO
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A schedule and its workflow are in different partitions, whose tails arrive separately. */
 final class StrandedScheduledRunTest {
@@ -151,23 +151,22 @@ final class StrandedScheduledRunTest {
 
   /** Returns a time after {@code time} whose workflow has another partition leader. */
   private Instant chooseLaterTime(Instant time) {
-    return
-        Stream.iterate(time.plusSeconds(1), each -> each.plusSeconds(1))
-            .filter(
-                each ->
-                    !leaders
-                        .findLeader("shipment-" + each)
-                        .equals(leaders.findLeader("shipment-" + time)))
-            .findFirst()
-            .orElseThrow();
+    return Stream.iterate(time.plusSeconds(1), each -> each.plusSeconds(1))
+        .filter(
+            each ->
+                !leaders
+                    .findLeader("shipment-" + each)
+                    .equals(leaders.findLeader("shipment-" + time)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void deleteWorkflow(ScenarioClient east, Instant time) {
-      east.call(
-          WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
-          DeleteWorkflowExecutionRequest.newBuilder()
-              .setNamespace(Scenario.NAMESPACE)
-              .setWorkflowExecution(RequestFactory.createExecution("shipment-" + time, ""))
-              .build());
+    east.call(
+        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+        DeleteWorkflowExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowExecution(RequestFactory.createExecution("shipment-" + time, ""))
+            .build());
   }
 }

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client of a site that forwards writes is not told that its own write is missing. */
 class ForwardedReadCasesTest extends ThreeSiteFixture {
