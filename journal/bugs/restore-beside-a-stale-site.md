@@ -8,3 +8,11 @@
 - **Sibling:** a restore did not compare the order of the sites, on which failover versions depend. Every restore now checks it against the backup's versions.
 - **Test:** `StaleSurvivorRestoreTest`. Without the adoption, its seven restores end with "Namespace billing is not found".
 - **Cost:** the global group resumes up to 2 s later after a restart, if a voter is silent. A voter that does not answer in that time is skipped.
+
+## r-1: that restore repeats failover versions
+
+- **Found by:** an independent tester (a model). A lost task's token completed another activity.
+- **Cause:** the versions continued from the backup or the stale site, although the lost sites had used later ones.
+- **Fix:** a global group that resumes while a site is being restored skips revisions and versions by the wall clock, as after a restore of all sites.
+- **Test:** `StaleSurvivorRestoreTest.restoreRepeatsNoVersionFromAfterTheBackups`. It was not run without the fix.
+- **Remaining:** from the code, versions can still repeat if both sites start empty beside a stale third, without a declaration.

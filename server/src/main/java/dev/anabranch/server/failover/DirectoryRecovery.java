@@ -105,6 +105,9 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
     if (stored.isRestored()) {
       skipLostHistory(stored.backupMillis().orElseThrow());
       session.delete(MetadataTable.RESTORED.startKey().build());
+    } else if (backups.stream().anyMatch(backup -> backup.getRevision() > 0)) {
+      // The lost sites can have used later versions. No former site has to hand anything over.
+      skipLostHistory(/* backupMillis= */ Long.MAX_VALUE);
     }
   }
 

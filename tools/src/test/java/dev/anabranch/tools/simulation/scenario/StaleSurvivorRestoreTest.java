@@ -3,6 +3,8 @@ package dev.anabranch.tools.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -76,6 +78,51 @@ class StaleSurvivorRestoreTest {
     signalAtActiveSite(scenario, Scenario.NAMESPACE, "shipment");
     assertThat(east.getClient().describeNamespace().getNamespace().getFailovers(0).getTargetSite())
         .isEqualTo("central");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void restoreRepeatsNoVersionFromAfterTheBackups(boolean isDeclared) throws IOException {
+    ScenarioOptions options = OPTIONS.withNodesPerSite(1);
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite central = scenario.getSite("central");
+    SimulatedSite west = scenario.getSite("west");
+    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+    central.getClient().failOverGracefully();
+    scenario.runFor(SETTLING_TIME);
+    east.killNodes();
+    scenario.runFor(SETTLING_TIME);
+    SimulatedBackup centralBackup = createBackup(central);
+    SimulatedBackup westBackup = createBackup(west);
+    west.getClient().failOverGracefully();
+    long lostVersion = central.getClient().failOverGracefully().getTargetVersion();
+    List.of(central, west).forEach(SimulatedSite::killNodes);
+    List.of(central, west).forEach(SimulatedSite::expectSecondFounding);
+    scenario.expectLossOfGlobalLog();
+    scenario.expectLossOfConfirmedHistory();
+
+    east.startNodes();
+    if (isDeclared) {
+      scenario.runFor(SETTLING_TIME);
+      east.getClient()
+          .call(
+              AdminServiceGrpc.getDeclareSitesLostMethod(),
+              DeclareSitesLostRequest.newBuilder()
+                  .addLostSites("central")
+                  .addLostSites("west")
+                  .setConfirmed(true)
+                  .build());
+      east.getClient().signalWorkflow("shipment", "declared");
+    }
+    centralBackup.restoreSite(central, options, false);
+    westBackup.restoreSite(west, options, false);
+    scenario.runFor(SETTLING_TIME.multipliedBy(2));
+
+    signalAtActiveSite(scenario, Scenario.NAMESPACE, "shipment");
+    assertThat(west.getClient().describeNamespace().getNamespace().getFailoverVersion())
+        .isGreaterThan(lostVersion);
+    scenario.awaitReplication();
   }
 
   @Test
