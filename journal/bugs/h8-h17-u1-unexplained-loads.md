@@ -31,3 +31,33 @@ H8 has since [been explained](h8-malloc-arenas.md). These ran once each, on four
 They were no repetitions. On starved cores a start timed out, took effect, and was refused when the load generator repeated it. The generator then forgot the workflow, and
 counted each of its steps as repeated. With separate counts, a run had 1,598 such steps and no step that ran twice. Since the generator repeats a call of unknown outcome
 until it is accepted (`CallRetriesTest`), a second run had none of either. Both had nine nodes on four cores, beside the simulator, and passed. The check now fails if an attempt follows an acknowledged one.
+
+## Thirty minutes of `cold`
+
+Three sites of three nodes, with heaps of 400 MiB, 192 MiB for the store and the default disk cache, shared four cores with the load generator, builds and tests. `docs/sizing.md` allows such a node
+about 1,300 MiB. Anonymous memory was sampled every 30 s, and lease expiries and evictions were searched in the logs. Each run was made once.
+
+```sh
+anabranch bench --dir cold --workload cold --driver protocol --size N --history-events 1500 --rate 100 --warm-up 30s --duration 60s --phases 30
+```
+
+| N; workflow cache | Disk cache hits | Peak memory of an active node; a standby, MiB | Step p99 of a minute: lowest, median, highest | Longest step | Results checked |
+| --- | --- | --- | --- | --- | --- |
+| 500; 8 MiB | 33 | 712; 359 | 0.2, 1.4, 3.4 s | 6 s | 1,099 |
+| 400; 256 KiB | 241,583 | 701; 345 | 0.06, 1.8, 15 s | 30 s | 1,014 |
+
+No result was wrong, no lease expired and no node was evicted, so H9 was not reproduced. It was first seen at 4,500 steps/s, and with stores of over 10 GiB, which these runs do not approach.
+The latency followed the other jobs: it was under 90 ms once they had ended.
+
+## U1
+
+It is not a hang. In 27 workflows of `fanout` with autoscaling pollers, 63 of 173 workflow tasks failed, at most 3 per workflow, and all because over 100 events arrived during the task.
+That is the limit on buffered events (`WorkflowTaskTest.failsTheTaskWhenTheBufferIsFull`). Each failure delivers those events, and every workflow completed.
+
+## Left as they are
+
+| Row | Why |
+| --- | --- |
+| A purge reads all runs of a workflow ID | Read, not tried. Run rows are keyed by run ID, so finding the oldest remaining run needs a new index or a second way to plan a purge. The scan is paged and serves all settled deletions, so it only delays other purges |
+| Calls at the size limits with a small heap | 16 clients grew workflows to 18 MB, and read and reset them, at one node. Heaps of 256 and 512 MiB were not exhausted in two minutes, after which I stopped the runs. That does not show that they suffice |
+| The store grows while much history expires | Not run again |

@@ -8,7 +8,7 @@
   record, so they appear together or not at all. Before format version 3 that happens only beyond 16 MiB, because 0.2.0 would not list them.
   A report stops at 128 MiB of executions of one workflow ID, and says so. The matcher skips steps of the same failover version, which cannot repeat each other.
 - **Test.** `StoredWorkScenarioTest.switchDescribesALongTailInBoundedRows`, also with a restart, and `reportsStopAtTheLimitOnExecutions`. With the fix, the run above
-  listed 484 records with each signal once, and no node exited.
+  listed 484 records with each signal once, and no node exited. A rollback of 300,000 local activities was listed with heaps of 1 GiB.
 - **Rejected.** Records before the switch would report a rollback that may never happen. Records after it need a cursor that purges must wait for.
 - **Cost.** Parts whose switch was interrupted stay on disk until records expire. Beyond the limit of reports, step outcomes are `UNKNOWN`. A tail with tens of thousands of
   steps in each of two failover versions is still compared pairwise.
