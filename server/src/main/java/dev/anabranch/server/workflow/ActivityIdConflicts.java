@@ -11,6 +11,7 @@ import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.task.EventBuffer;
@@ -104,13 +105,26 @@ final class ActivityIdConflicts {
       return;
     }
     String namespaceId = decision.getContext().namespaceId();
-    long runVersion = run.getFirstTransitionId().getFailoverVersion();
+    long runVersion = getMinStartVersion(run, token);
     long timeoutMillis = Times.toMillis(activity.getAttributes().getStartToCloseTimeout());
     if (gate.listAwaitedVersions(namespaceId).stream()
             .anyMatch(version -> runVersion <= version && version < activity.getScheduledVersion())
         && errors.isInRetryPeriod(namespaceId, Duration.ofMillis(timeoutMillis))) {
       throw errors.createAmbiguousActivityError(namespaceId, token.getActivityId());
     }
+  }
+
+  /**
+   * Returns a lower bound on the failover version that started {@code run}, or its chain if {@code
+   * token} has no run ID. A reset replaces the root version, so the bound is then zero.
+   */
+  private static long getMinStartVersion(RunState run, TaskToken token) {
+    String firstRunId = Runs.getFirstRunId(run);
+    if (!token.getRunId().isEmpty() || firstRunId.equals(run.getRunId())) {
+      return run.getFirstTransitionId().getFailoverVersion();
+    }
+    boolean wasReset = !firstRunId.equals(run.getOrigin().getLineage().getOriginRunId());
+    return wasReset ? 0 : run.getOrigin().getRootVersion();
   }
 
   /**

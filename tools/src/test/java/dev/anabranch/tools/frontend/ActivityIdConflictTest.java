@@ -12,6 +12,8 @@ import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -41,6 +43,52 @@ class ActivityIdConflictTest {
     forkAtWest("order-B");
 
     assertThatThrownBy(this::completeById).isInstanceOf(ApiException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultWithoutARunIdIsRefusedInALaterRunOfTheChain(boolean isReset) {
+    strandActivity("1");
+    west.failOverByForce();
+    if (isReset) {
+      resetAtWest();
+    } else {
+      continueAsNewAtWest();
+    }
+    startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
+
+    assertThatThrownBy(this::completeById).hasMessageContaining("replication-lag window");
+    assertThat(countResults()).isZero();
+  }
+
+  @Test
+  void resultWithTheIdOfAContinuedRunIsAcceptedWithoutTheTail() {
+    strandActivity("1");
+    west.failOverByForce();
+    continueAsNewAtWest();
+    startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
+
+    completeInRun(
+        west.getHistory(WORKFLOW_ID, "")
+            .getFirst()
+            .getWorkflowExecutionStartedEventAttributes()
+            .getOriginalExecutionRunId());
+
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  void resultOfALaterChainIsAcceptedAfterContinueAsNew() {
+    activityId = "1";
+    scenario.getSite("east").holdReplication();
+    west.failOverByForce();
+    west.startWorkflow(WORKFLOW_ID);
+    continueAsNewAtWest();
+    startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
+
+    completeById();
+
+    assertThat(countResults()).isOne();
   }
 
   @Test
@@ -189,12 +237,36 @@ class ActivityIdConflictTest {
     scenario.runFor(Duration.ofSeconds(5));
   }
 
+  private void continueAsNewAtWest() {
+    var command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION);
+    command.getContinueAsNewWorkflowExecutionCommandAttributesBuilder();
+    var task = westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    westWorker.completeTask(westWorker.createCompletion(task).addCommands(command));
+  }
+
+  private void resetAtWest() {
+    var task = westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    westWorker.completeTask(westWorker.createCompletion(task));
+    west.call(
+        WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+        scenario
+            .getRequests()
+            .createReset(task.getWorkflowExecution(), task.getStartedEventId() + 1));
+  }
+
   private void completeById() {
+    completeInRun("");
+  }
+
+  private void completeInRun(String runId) {
     west.callOnce(
         WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
         RespondActivityTaskCompletedByIdRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setWorkflowId(WORKFLOW_ID)
+            .setRunId(runId)
             .setActivityId(activityId)
             .setResult(TextPayloads.encodeText("receipt"))
             .build());

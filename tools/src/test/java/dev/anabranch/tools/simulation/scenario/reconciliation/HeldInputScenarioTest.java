@@ -263,6 +263,47 @@ class HeldInputScenarioTest extends PaymentFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A re-injected update shares the task of the salvaged result before it",
+      withExceptions = AssertionError.class)
+  void updateFollowsTheTaskOfTheResultBeforeIt() {
+    scenario.healFaults();
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    scenario.awaitReplication();
+    east.holdReplication();
+    completeCharge(east, charge);
+    completeTask(east, pollWorkflowTask(east));
+    runUpdate();
+    forkAndHeal();
+
+    PollWorkflowTaskQueueResponse resultTask = pollWorkflowTask(central);
+
+    assertThat(resultTask.getMessagesList()).as("updates in the task of the result").isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A re-injected update does not wait for steps that the winner has yet to schedule",
+      withExceptions = AssertionError.class)
+  void updateFollowsTheResultsOfSequentialSteps() {
+    Command secondCharge = createCharge(2, TextPayloads.encodeText("y"));
+    scheduleCharges(east, "x");
+    completeCharge(east, startCharge(east));
+    completeTask(east, pollWorkflowTask(east), secondCharge);
+    completeCharge(east, startCharge(east));
+    completeTask(east, pollWorkflowTask(east));
+    runUpdate();
+    forkAndHeal();
+
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+    completeTask(central, pollWorkflowTask(central), secondCharge);
+    finishScenario();
+
+    assertThat(listInputsAndResults(central)).endsWith(RESULT, RESULT, UPDATE);
+  }
+
+  @Test
   void eachUpdateGetsATaskOfItsOwn() {
     for (int index = 0; index < 150; index++) {
       runUpdate();
