@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param events the whole history of that run
  * @param laterEvents the inputs of its successors that the reset run can get, in order
  * @param abandonedUpdateIds the updates that its successors accepted from the first retry or cron
- *     run on, or null if one of those runs is deleted
+ *     run on, or null if those runs were not all read
  * @param reachesCurrentRun whether its successors end in the current run
  */
 public record ResetBase(

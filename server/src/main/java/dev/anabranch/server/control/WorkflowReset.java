@@ -39,10 +39,14 @@ import org.jspecify.annotations.Nullable;
  * such run on, the reset takes only the events that no workflow task has handled.
  */
 final class WorkflowReset {
+  /** Bounds the time of the reset of an old cron run. */
+  private static final int MAX_ABANDONED_RUN_COUNT = 200;
+
   private final LeaderCall call;
   private final ResetWorkflowExecutionRequest request;
   private final List<HistoryEvent> laterEvents = new ArrayList<>();
   private long laterEventBytes;
+  private int abandonedRunCount;
 
   /** See {@link ResetBase#abandonedUpdateIds}. */
   private @Nullable List<String> abandonedUpdateIds = new ArrayList<>();
@@ -93,22 +97,48 @@ final class WorkflowReset {
     if (CloseEvents.getNextRunId(history.run().getCloseEvent()).isEmpty()) {
       return completedFuture(history);
     }
-    return readNextRun(history, this::isUnhandledInput)
+    if (++abandonedRunCount > MAX_ABANDONED_RUN_COUNT) {
+      return skipToCurrentRun(history);
+    }
+    return findRun(CloseEvents.getNextRunId(history.run().getCloseEvent()))
+        .thenCompose(
+            next -> {
+              if (next.isEmpty()) {
+                return skipToCurrentRun(history);
+              }
+              collectEvents(next.get(), this::isUnhandledInput);
+              addAbandonedUpdates(next.get().run());
+              return readAbandonedRuns(next.get());
+            });
+  }
+
+  /** Leaves the updates after {@code history} unknown, and returns the chain's last run. */
+  private CompletableFuture<RunHistory> skipToCurrentRun(RunHistory history) {
+    abandonedUpdateIds = null;
+    return findRun("")
+        .thenApply(
+            current -> {
+              if (current.isEmpty()
+                  || !getOriginRunId(current.get()).equals(getOriginRunId(history))) {
+                return history;
+              }
+              return collectEvents(current.get(), this::isUnhandledInput);
+            });
+  }
+
+  private static String getOriginRunId(RunHistory history) {
+    return history.run().getOrigin().getLineage().getOriginRunId();
+  }
+
+  /** Reads the unhandled inputs of the run {@code runId}, unless it is deleted. */
+  private CompletableFuture<Optional<RunHistory>> findRun(String runId) {
+    return readRun(runId, this::isUnhandledInput)
         .thenApply(Optional::of)
         .exceptionallyCompose(
             failure ->
                 ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
                     ? completedFuture(Optional.empty())
-                    : failedFuture(failure))
-        .thenCompose(
-            next -> {
-              if (next.isEmpty()) {
-                abandonedUpdateIds = null;
-                return completedFuture(history);
-              }
-              addAbandonedUpdates(next.get().run());
-              return readAbandonedRuns(next.get());
-            });
+                    : failedFuture(failure));
   }
 
   private boolean isUnhandledInput(RunState run, HistoryEvent event) {
@@ -129,14 +159,15 @@ final class WorkflowReset {
   private CompletableFuture<RunHistory> readNextRun(
       RunHistory history, BiPredicate<RunState, HistoryEvent> filter) {
     return readRun(CloseEvents.getNextRunId(history.run().getCloseEvent()), filter)
-        .thenApply(
-            next -> {
-              next.events().stream()
-                  .filter(event -> filter.test(next.run(), event))
-                  .map(event -> ResetHandler.trimLaterEvent(request, event))
-                  .forEach(this::addLaterEvent);
-              return next;
-            });
+        .thenApply(next -> collectEvents(next, filter));
+  }
+
+  private RunHistory collectEvents(RunHistory history, BiPredicate<RunState, HistoryEvent> filter) {
+    history.events().stream()
+        .filter(event -> filter.test(history.run(), event))
+        .map(event -> ResetHandler.trimLaterEvent(request, event))
+        .forEach(this::addLaterEvent);
+    return history;
   }
 
   private void addLaterEvent(HistoryEvent event) {

@@ -142,13 +142,13 @@ public final class ScheduleCalls {
     }
     WorkflowKey key = resolveSchedule(request.getNamespace(), request.getScheduleId());
     if (request.getConflictToken().isEmpty()) {
-      validated.setConflictToken(fallbackTokens.getToken(key));
+      validated.setConflictToken(fallbackTokens.getToken(key, context.getClientAddress()));
     }
     return router
         .callWorkflow(UPDATE, key, validated.build(), context)
         .thenApply(
             response -> {
-              fallbackTokens.removeToken(key);
+              fallbackTokens.exemptClient(key, context.getClientAddress());
               return response;
             });
   }
@@ -163,7 +163,7 @@ public final class ScheduleCalls {
               if (description.isFallback()) {
                 fallbackTokens.putToken(key, description.response().getConflictToken());
               } else {
-                fallbackTokens.removeToken(key);
+                fallbackTokens.exemptClient(key, context.getClientAddress());
               }
               return description.response();
             });

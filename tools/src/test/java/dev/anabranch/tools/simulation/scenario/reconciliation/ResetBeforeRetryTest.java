@@ -3,12 +3,14 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.worker.SimulatedWorker;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.ResetReapplyExcludeType;
@@ -19,6 +21,7 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** An operator resets a run that a retry or a cron run has followed. */
@@ -107,6 +110,53 @@ class ResetBeforeRetryTest extends ThreeSiteFixture {
     sendUpdate();
 
     assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).hasSize(1);
+  }
+
+  @Test
+  void resetReadsABoundedNumberOfRetriesAndStillGetsTheWaitingSignal() {
+    var start = createStart(new Step.Fail());
+    start
+        .getRetryPolicyBuilder()
+        .setInitialInterval(Durations.fromMillis(1))
+        .setBackoffCoefficient(1);
+    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
+
+    int shortChainScanCount = countScansOfAReset(/* totalRunCount= */ 250);
+    int longChainScanCount = countScansOfAReset(/* totalRunCount= */ 1_000);
+
+    assertThat(longChainScanCount).isLessThan(2 * shortChainScanCount);
+  }
+
+  /**
+   * Retries the current run until the workflow ID has {@code totalRunCount} runs, and resets it.
+   */
+  private int countScansOfAReset(int totalRunCount) {
+    String baseRunId = getCurrentRunId(east);
+    SimulatedWorker worker = east.startWorker();
+    scenario.waitUntil(
+        "the retries",
+        () ->
+            requireNonNull(scenario.getLedger().findTree(WORKFLOW_ID))
+                    .getWinningTip()
+                    .getRuns()
+                    .size()
+                >= totalRunCount);
+    worker.kill();
+    scenario.runFor(RETRY_WAIT);
+    String quote = sendSignal(east, "quote");
+    scenario.awaitReplication();
+    AtomicInteger scanCount = new AtomicInteger();
+    east.getNodes()
+        .getFirst()
+        .getMachine()
+        .getDisk()
+        .setScanListener(_ -> scanCount.incrementAndGet());
+
+    String resetRunId = resetRun(baseRunId);
+
+    int resetScanCount = scanCount.get();
+    assertThat(listSignals(resetRunId)).endsWith(quote);
+    return resetScanCount;
   }
 
   private StartWorkflowExecutionRequest.Builder createStart(Step... steps) {
