@@ -94,6 +94,7 @@ public final class FailoverModule {
   private long getLastFailoverSeconds() {
     return context.cache().listNamespaces().stream()
         .flatMap(namespace -> namespace.getFailoversList().stream())
+        .filter(failover -> !failover.getOnlySiteRestart())
         .mapToLong(failover -> failover.getEndTime().getSeconds())
         .max()
         .orElse(0);

@@ -75,7 +75,13 @@ final class SiteEditor {
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (namespace.getActiveSite().equals(site)
           && namespace.getPendingFailover().getState() != FAILOVER_STATE_REVOKING) {
-        startRenewal(change, namespace, "partitions of site " + site + " restarted");
+        boolean isOnlySite =
+            deploymentSites.size() == 1 && NamespaceSites.isOnlySite(namespace, site);
+        failoverEditor.startAttempt(
+            change,
+            namespace.getId(),
+            createRenewal(namespace, "partitions of site " + site + " restarted")
+                .setOnlySiteRestart(isOnlySite));
         failoverEditor.completeAttempt(change, namespace.getId(), site);
       }
     }
@@ -192,13 +198,14 @@ final class SiteEditor {
   }
 
   private void startRenewal(DirectoryChange change, NamespaceRecord namespace, String reason) {
-    failoverEditor.startAttempt(
-        change,
-        namespace.getId(),
-        FailoverRecord.newBuilder()
-            .setKind(FAILOVER_KIND_AUTOMATIC)
-            .setTargetSite(namespace.getActiveSite())
-            .setReason(reason));
+    failoverEditor.startAttempt(change, namespace.getId(), createRenewal(namespace, reason));
+  }
+
+  private static FailoverRecord.Builder createRenewal(NamespaceRecord namespace, String reason) {
+    return FailoverRecord.newBuilder()
+        .setKind(FAILOVER_KIND_AUTOMATIC)
+        .setTargetSite(namespace.getActiveSite())
+        .setReason(reason);
   }
 
   /** Makes the site catch up before it serves reads or counts toward a quorum of sites (R9). */

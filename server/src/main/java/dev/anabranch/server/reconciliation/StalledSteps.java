@@ -186,6 +186,7 @@ final class StalledSteps implements StateListener {
     return namespace.getFailoversList().stream()
         .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
         .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
+        .filter(failover -> !failover.getOnlySiteRestart())
         .map(FailoverRecord::getSourceVersion)
         .collect(Collectors.toSet());
   }

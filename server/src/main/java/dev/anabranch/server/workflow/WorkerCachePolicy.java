@@ -18,6 +18,7 @@ import io.temporal.api.history.v1.History;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,13 +71,18 @@ final class WorkerCachePolicy {
   /**
    * Returns whether the worker of {@code token} can have decided from another branch. A worker that
    * lacks the run fetches its history. Only an active site returns unconfirmed history (R9), and
-   * after a failover with loss that site can have yet to receive the task's branch.
+   * after a failover with loss that site can have yet to receive the task's branch. After a restart
+   * of the only site, a token is either valid on the one branch or refused by its transition ID.
    */
   boolean canHaveFetchedOtherBranch(TaskToken token, Decision decision) {
     long taskVersion = token.getStartTransitionId().getFailoverVersion();
     return token.getHasPartialHistory()
         && taskVersion != decision.getFailoverVersion()
-        && (!isLossless(listFailovers(decision), taskVersion, decision.getFailoverVersion())
+        && (!isReachable(
+                listFailovers(decision),
+                taskVersion,
+                decision.getFailoverVersion(),
+                failover -> isGraceful(failover) || failover.getOnlySiteRestart())
             || canBeForkedAtOldSite(decision));
   }
 
@@ -122,10 +128,23 @@ final class WorkerCachePolicy {
   /** Returns whether only graceful failovers lead from {@code firstVersion} to the current one. */
   static boolean isLossless(
       List<FailoverRecord> failovers, long firstVersion, long currentVersion) {
+    return isReachable(failovers, firstVersion, currentVersion, WorkerCachePolicy::isGraceful);
+  }
+
+  private static boolean isGraceful(FailoverRecord failover) {
+    return failover.getKind() == FailoverKind.FAILOVER_KIND_GRACEFUL;
+  }
+
+  /** Returns whether failovers that pass {@code condition} lead to {@code currentVersion}. */
+  private static boolean isReachable(
+      List<FailoverRecord> failovers,
+      long firstVersion,
+      long currentVersion,
+      Predicate<FailoverRecord> condition) {
     long version = firstVersion;
     for (FailoverRecord failover : failovers) {
       if (failover.getSourceVersion() == version
-          && failover.getKind() == FailoverKind.FAILOVER_KIND_GRACEFUL
+          && condition.test(failover)
           && failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED) {
         version = failover.getTargetVersion();
       }
