@@ -321,8 +321,7 @@ public final class StepTracker {
         .setWorkflowId(request.getWorkflowId())
         .setAttempt(activity.attempt())
         .setWinning(isOnWinner());
-    TrackedExecution execution = new TrackedExecution(start, activity.attributes());
-    activity.tracked().addExecution(execution);
+    TrackedExecution execution = activity.tracked().addExecution(start, activity.attributes());
     heldBytes += activity.tracked().hasSeveralExecutions() ? EXECUTION_BYTES : 0;
     recordOccurrence(activity);
     path.activities()

@@ -2,6 +2,8 @@ package dev.anabranch.engine.reconciliation;
 
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_RELEASED;
 
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import com.google.common.collect.Lists;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -30,8 +32,13 @@ final class TrackedActivity {
     occurrenceIds.add(id);
   }
 
-  void addExecution(TrackedExecution execution) {
+  TrackedExecution addExecution(StepExecution.Builder start, ActivityTaskScheduledEventAttributes attributes) {
+    TrackedExecution execution =
+        executions.isEmpty()
+            ? new TrackedExecution(start, attributes)
+            : new TrackedExecution(start, executions.getFirst());
     executions.add(execution);
+    return execution;
   }
 
   boolean hasSeveralExecutions() {

@@ -18,12 +18,25 @@ final class TrackedExecution {
 
   private final StepExecution.Builder report;
   private final long inputKey;
+  private final boolean hasTruncatedInput;
   private boolean hasFailedOnWinner;
 
   TrackedExecution(StepExecution.Builder start, ActivityTaskScheduledEventAttributes activity) {
     this.report = start;
     this.inputKey = Fingerprints.getInputKey(activity);
     report.setActivityId(activity.getActivityId()).setInput(truncatePayloads(activity.getInput()));
+    this.hasTruncatedInput = report.getTruncated();
+  }
+
+  /** Shares the input of {@code first}, an attempt of the same activity. */
+  TrackedExecution(StepExecution.Builder start, TrackedExecution first) {
+    this.report = start;
+    this.inputKey = first.inputKey;
+    this.hasTruncatedInput = first.hasTruncatedInput;
+    report
+        .setActivityId(first.report.getActivityId())
+        .setInput(first.report.getInput())
+        .setTruncated(hasTruncatedInput);
   }
 
   static int getKeptBytes(Payloads payloads) {
