@@ -46,6 +46,10 @@ final class LostPartitionDetector {
         : List.of();
   }
 
+  boolean hasAllPartitions(SiteState state) {
+    return listSilentMembers(state).isEmpty() && listUnhostedPartitions(state).isEmpty();
+  }
+
   void logUnhostedPartitions(SiteState state) {
     List<Integer> indexes = listUnhostedPartitions(state).stream().map(GroupId::index).toList();
     if (!indexes.isEmpty()) {

@@ -65,6 +65,10 @@ final class MemberAgent {
   private volatile boolean formed;
   private volatile boolean ready;
   private volatile boolean stopping;
+
+  /** Ends the effect of {@code --accept-data-loss}, which must not cover a later loss. */
+  private boolean hasHadAllPartitions;
+
   private volatile boolean warmingUp;
   private volatile double peerCallsPerSecond;
 
@@ -275,7 +279,7 @@ final class MemberAgent {
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
             .setFoundingId(view.getState().getFoundingId())
-            .setAcceptsDataLoss(replicaHost.acceptsDataLoss())
+            .setAcceptsDataLoss(replicaHost.acceptsDataLoss() && !hasHadAllPartitions)
             .setWarmingUp(warmingUp)
             .setStopping(stopping);
     if (ready && !warmingUp) {
@@ -316,6 +320,7 @@ final class MemberAgent {
       return;
     }
     replicaHost.getFoundingFilter().setConfirmed(true);
+    hasHadAllPartitions |= response.getHasAllPartitions();
     if (!router.isLeader(GroupId.SITE_METADATA)) {
       lastRemoteResponseNanos = clock.getMonotonicNanos();
     }

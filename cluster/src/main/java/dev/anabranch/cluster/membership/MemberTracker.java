@@ -51,8 +51,14 @@ final class MemberTracker {
     String name = heartbeat.getMember().getName();
     long nowNanos = clock.getMonotonicNanos();
     Contact previous = contactsByName.get(name);
+    // A restart can be shorter than the liveness timeout. Only a new process begins to accept loss.
+    boolean hasRestarted =
+        heartbeat.getAcceptsDataLoss()
+            && findHeartbeat(name).filter(HeartbeatRequest::getAcceptsDataLoss).isEmpty();
     long liveSinceNanos =
-        previous != null && isAvailable(name) ? previous.liveSinceNanos() : nowNanos;
+        previous != null && isAvailable(name) && !hasRestarted
+            ? previous.liveSinceNanos()
+            : nowNanos;
     contactsByName.put(name, new Contact(heartbeat, nowNanos, liveSinceNanos));
   }
 

@@ -151,6 +151,8 @@ final class SiteController implements GroupLeader {
     lostPartitionDetector
         .listPartitionsToCreate(committedState, request)
         .forEach(group -> response.addLostGroups(WireNames.encodeGroup(group)));
+    response.setHasAllPartitions(
+        request.getAcceptsDataLoss() && lostPartitionDetector.hasAllPartitions(committedState));
     Set<Integer> hostedGroups = new HashSet<>(request.getHostedGroupsList());
     response.setLacksReplica(
         Stream.concat(view.getSiteGroups().stream(), Stream.of(GroupId.GLOBAL_METADATA))

@@ -2,13 +2,13 @@ package dev.anabranch.engine.reconciliation;
 
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_RELEASED;
 
-import dev.anabranch.protocol.reconciliation.StepExecution;
-import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import com.google.common.collect.Lists;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.ScheduledStep;
 import dev.anabranch.protocol.reconciliation.ScheduledStepOrBuilder;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +32,8 @@ final class TrackedActivity {
     occurrenceIds.add(id);
   }
 
-  TrackedExecution addExecution(StepExecution.Builder start, ActivityTaskScheduledEventAttributes attributes) {
+  TrackedExecution addExecution(
+      StepExecution.Builder start, ActivityTaskScheduledEventAttributes attributes) {
     TrackedExecution execution =
         executions.isEmpty()
             ? new TrackedExecution(start, attributes)

@@ -2,9 +2,9 @@ package dev.anabranch.engine.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.reconciliation.ScheduledStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
-import com.google.protobuf.ByteString;
 import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import org.junit.jupiter.api.Test;
 

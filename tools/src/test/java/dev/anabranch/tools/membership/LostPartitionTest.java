@@ -74,6 +74,23 @@ final class LostPartitionTest {
   }
 
   @Test
+  void acceptedLossDoesNotCoverALaterIncident() {
+    startScenario(UNREPLICATED, "west");
+    SimulatedNode acceptingNode = site.getNodes().get(1);
+    wipeNodes(List.of(acceptingNode));
+    acceptingNode.startAcceptingDataLoss();
+    scenario.runFor(WAIT_TIME);
+    assertThat(site.getClient().describeNamespace().getUnavailablePartitionsList()).isEmpty();
+    SimulatedNode laterNode = site.getNodes().getLast();
+
+    wipeNodes(List.of(laterNode));
+    laterNode.start();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(site.getClient().describeNamespace().getUnavailablePartitionsList()).hasSize(1);
+  }
+
+  @Test
   void diskThatIsFoundLaterCopiesTheNewPartition() {
     startScenario(SIX_NODES, "east");
     List<SimulatedNode> lostNodes = listNodes(this::isOnFewestMetadataVoters);
