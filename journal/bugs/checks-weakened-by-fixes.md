@@ -1,14 +1,18 @@
 # Checks that became weaker with the fixes of 0.3.0 (open)
 
-- **Found by** two independent reviewers (models), from the diffs.
+- **Found by** independent reviewers (models), from the diffs.
 
 | Check | Change | To restore it |
 | --- | --- | --- |
 | `SiteAdditionScenarioTest`, for one site of one node | The site waits for the added one after its restart, so the probe for errors starts later | Not possible without reopening [j-4](j-4-copy-from-before-added-sites.md) |
 | `ReturningNodeTest.nodesOfASecondFoundingHaltWhenTheyReachTheSite` | It clears the site's records of leaders and entries, because it founds the site twice on purpose. Before, it passed only while no terms collided | Not possible while a second founding is; `isolatedEmptyFoundersFoundNoSecondSite` is expected to fail |
 | 15 scenario classes about orphans and unconfirmed messages, and the simulator seeds divisible by 3 | They run with `reconciliation.confirm-messages: false`, because the default no longer has their precondition. `UnconfirmedMessageScenarioTest` and the other seeds cover the default | Not needed while earlier releases and namespaces of two sites reach that code |
-| `SingleEffectInvariant`, `UpdateOrderInvariant` | The first allows a parent's signal once more at the child that replaces an orphan. The second exempts the cases that are known issues | Fix those |
-| `StateFoldInvariant` | It accepts an intermediate state that lacks only details which a site has purged (seed 257, while a wiped site applied its snapshot) | Not possible: those details no longer exist. `TransitionLedger` verifies that no such state wins or is continued |
+| `SingleEffectInvariant`, `OrphanSignalInvariant` | The first allows a parent's signal once more at another child that some branch addressed. The second accepts an orphan's termination without a command | Not needed while an orphan of 0.1.0 gets no command |
+| `UpdateOrderInvariant` | It exempts any task whose worker sent a closing command, and no longer checks the flush of a buffer | Fix the order at a refused close |
+| `StateFoldInvariant` | It accepts an intermediate state that lacks only purged details or arguments. Only its author has reviewed that | Have it reviewed |
+| `SnapshotSourceLoss` | It takes a tree of which no node has a row for reclaimed | Record each reclamation in the ledger |
+| `RetentionCasesTest` | One case pauses a site that it had killed, because the global group now waits for a killed one | Add the kill, and assert that wait |
+| `RollbackReportInvariant`, and the count of purged heartbeats | The first joins the consecutive records of one switch. The second also counts rejected updates | Compare the parts' tips, and count the two apart |
 
 ## Restored for the default of restarted disks
 
