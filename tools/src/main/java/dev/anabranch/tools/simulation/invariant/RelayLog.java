@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.environment.Route;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -52,7 +53,7 @@ final class RelayLog {
       long callId = readCallId(frame, RESPONSE_HEADER_BYTES);
       ByteString request =
           requestsByCall.remove(new PeerCall(route.target(), route.source(), callId));
-      if (request != null) {
+      if (request != null && hasResponse(frame.substring(RESPONSE_HEADER_BYTES))) {
         answers.put(
             new ClientRequest(route.target().site(), request),
             new Answer(route.source().site(), nowNanos));
@@ -85,6 +86,17 @@ final class RelayLog {
   List<String> listLookupSites(CallRecord call, WorkflowExecution execution) {
     return listAnsweringSites(
         call, DescribeWorkflowExecutionRequest.newBuilder().setExecution(execution).build());
+  }
+
+  /** Returns false for a reply that only asks the calling node to repeat the call. */
+  private static boolean hasResponse(ByteString payload) {
+    try {
+      WorkflowReply reply = WorkflowReply.parseFrom(payload);
+      return reply.getRefusalId() == 0 && reply.getWithheldResponseBytes() == 0;
+    } catch (InvalidProtocolBufferException _) {
+      // The method returns another message.
+      return true;
+    }
   }
 
   private static long readCallId(ByteString frame, int headerBytes) {
