@@ -45,6 +45,10 @@ final class OrphanSignalInvariant implements Invariant {
         InputReceipt receipt = records.get(index).getInput();
         String orphanId = receipt.getOrphanStartId();
         if (!orphanId.isEmpty()) {
+          if (!recipientsByInputId.containsKey(receipt.getInputId())
+              && repeatsLostRecord(transition, receipt)) {
+            continue;
+          }
           RunEvent previous = transition.findEventBefore(index);
           verify(
               receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE
@@ -70,5 +74,13 @@ final class OrphanSignalInvariant implements Invariant {
                   tree.getWorkflowId(),
                   inputId));
     }
+  }
+
+  /** A re-injected late signal keeps the orphan from which its losing branch took it back. */
+  private static boolean repeatsLostRecord(StoredTransition transition, InputReceipt receipt) {
+    return transition.getTree().getTransitions().stream()
+        .filter(lost -> transition.outranks(lost) && !transition.descendsFrom(lost))
+        .flatMap(lost -> lost.getRecords().stream())
+        .anyMatch(record -> record.getInput().equals(receipt));
   }
 }
