@@ -33,9 +33,14 @@ final class JwtVerifier implements FileReloader.Reloadable {
     algorithms.addAll(JWSAlgorithm.Family.EC);
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(algorithms, (selector, _) -> selector.select(keys)));
+    // The prefix "application/" of a type is optional (RFC 7515, section 4.1.9).
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+            JOSEObjectType.JWT,
+            new JOSEObjectType("application/jwt"),
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
             config.audience(),

@@ -1,8 +1,12 @@
 package dev.anabranch.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.AdvancedTlsX509TrustManager;
 import io.grpc.util.CertificateUtils;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -79,8 +83,15 @@ final class TlsMaterial implements FileReloader.Reloadable {
   }
 
   private PrivateKey readKey() throws IOException {
-    try (InputStream input = Files.newInputStream(keyFile)) {
-      return CertificateUtils.getPrivateKey(input);
+    // The parser accepts neither a byte order mark nor whitespace around a line.
+    String text =
+        new String(Files.readAllBytes(keyFile), UTF_8)
+            .replace("\uFEFF", "")
+            .lines()
+            .map(String::strip)
+            .collect(joining("\n"));
+    try {
+      return CertificateUtils.getPrivateKey(new ByteArrayInputStream(text.getBytes(UTF_8)));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(
           keyFile

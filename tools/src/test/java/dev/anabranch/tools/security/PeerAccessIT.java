@@ -65,6 +65,8 @@ final class PeerAccessIT {
 
     assertThat(isAnswered(valid)).isTrue();
     assertThat(isAnswered(createTls(site.authority, "*.east.example", site.getCaFile()))).isTrue();
+    assertThat(isAnswered(createTls(site.authority, "EAST-2.East.example", site.getCaFile())))
+        .isTrue();
     assertThat(isAnswered(null)).isFalse();
     assertThat(isAnswered(new TcpOptions.MutualTls(valid.serverContext(), withoutCertificate)))
         .isFalse();

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.transport.tcp;
 
+import com.google.common.base.Ascii;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.FormatVersions;
@@ -185,8 +186,8 @@ final class Handshake {
           (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
       Collection<List<?>> names =
           Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
-      if (!names.contains(List.of(DNS_NAME_TYPE, source.name() + domain))
-          && !names.contains(List.of(DNS_NAME_TYPE, "*" + domain))) {
+      if (!containsDnsName(names, source.name() + domain)
+          && !containsDnsName(names, "*" + domain)) {
         throw new RefusedPeerException(
             "the certificate of %s lacks the DNS name %s%s"
                 .formatted(source, source.name(), domain));
@@ -194,5 +195,12 @@ final class Handshake {
     } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
       throw new RefusedPeerException(source + " has no usable certificate: " + e.getMessage());
     }
+  }
+
+  /** DNS names are case-insensitive, and some CAs convert them to lower case. */
+  private static boolean containsDnsName(Collection<List<?>> names, String expectedName) {
+    return names.stream()
+        .filter(name -> name.getFirst().equals(DNS_NAME_TYPE))
+        .anyMatch(name -> Ascii.equalsIgnoreCase((String) name.get(1), expectedName));
   }
 }
