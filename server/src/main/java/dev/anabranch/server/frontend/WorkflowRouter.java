@@ -161,6 +161,20 @@ public final class WorkflowRouter {
   }
 
   /**
+   * Sends a start that a backlog of {@code queue} can refuse. It reserves no poll, because a
+   * claimed task is delivered with the reply, and the reply to an update waits for that task.
+   */
+  public <Q extends Message, R extends Message> CompletableFuture<R> sendStart(
+      WorkflowMethod<Q, R> method,
+      WorkflowKey key,
+      Q request,
+      CallContext context,
+      QueueKey queue) {
+    return routeCall(method, key, request, context, List.of(queue), /* canClaimPolls= */ false)
+        .thenApply(method::parseResponse);
+  }
+
+  /**
    * Serves the {@code FORWARDED_READ} {@code method}. A site in a minority uses its replica,
    * because it can be the last one. It cannot tell that something is missing.
    */
@@ -198,6 +212,16 @@ public final class WorkflowRouter {
       Q request,
       CallContext context,
       List<QueueKey> expectedQueues) {
+    return routeCall(method, key, request, context, expectedQueues, /* canClaimPolls= */ true);
+  }
+
+  private <Q extends Message> CompletableFuture<ByteString> routeCall(
+      WorkflowMethod<Q, ?> method,
+      WorkflowKey key,
+      Q request,
+      CallContext context,
+      List<QueueKey> expectedQueues,
+      boolean canClaimPolls) {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     ByteString requestBytes = context.serializeRequest(request);
     Runnable endCall =
@@ -208,7 +232,7 @@ public final class WorkflowRouter {
     }
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
     Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
-    boolean claimsPolls = requestBytes.size() <= MAX_CLAIMING_REQUEST_BYTES;
+    boolean claimsPolls = canClaimPolls && requestBytes.size() <= MAX_CLAIMING_REQUEST_BYTES;
     Futures.logUnexpectedFailure(call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
     return call.result.thenApply(WorkflowReply::getResponse);
   }

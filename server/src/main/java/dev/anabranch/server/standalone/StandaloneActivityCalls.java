@@ -9,6 +9,7 @@ import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.frontend.WorkflowRouter.Description;
 import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
@@ -103,11 +104,13 @@ public final class StandaloneActivityCalls {
 
   private CompletableFuture<StartActivityExecutionResponse> startActivity(
       StartActivityExecutionRequest request, CallContext context) {
-    return router.callWorkflow(
+    WorkflowKey key = resolveKey(request.getNamespace(), request.getActivityId());
+    return router.sendStart(
         START,
-        resolveKey(request.getNamespace(), request.getActivityId()),
+        key,
         request.toBuilder().setRequestId(router.ensureRequestId(request.getRequestId())).build(),
-        context);
+        context,
+        QueueKey.forActivities(key.namespaceId(), request.getTaskQueue().getName()));
   }
 
   private CompletableFuture<RequestCancelActivityExecutionResponse> requestCancel(

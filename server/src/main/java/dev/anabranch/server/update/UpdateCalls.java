@@ -14,6 +14,7 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
@@ -120,9 +121,11 @@ public final class UpdateCalls {
         .setUpdateWorkflow(
             MultiOperationErrors.runUpdate(() -> normalizeUpdateOfStart(update, key)));
     WaitPolicy policy = normalized.getOperations(1).getUpdateWorkflow().getWaitPolicy();
+    QueueKey queue = QueueKey.forWorkflowTasks(key.namespaceId(), start.getTaskQueue().getName());
     return awaitStage(
         context,
-        callContext -> router.callWorkflow(UPDATE_WITH_START, key, normalized.build(), callContext),
+        callContext ->
+            router.sendStart(UPDATE_WITH_START, key, normalized.build(), callContext, queue),
         response ->
             hasReachedStage(response.getResponses(1).getUpdateWorkflow().getStageValue(), policy));
   }

@@ -25,6 +25,7 @@ public final class VirtualMachine {
   private final VirtualDisk disk;
   private final List<Throwable> haltCauses = new ArrayList<>();
   private Predicate<Throwable> isHaltExpected = cause -> false;
+  private double utilization;
   private @Nullable VirtualProcess process;
   private final List<BackgroundTaskHold> backgroundHolds = new ArrayList<>();
   private boolean isPowered = true;
@@ -116,6 +117,15 @@ public final class VirtualMachine {
 
   long getRemainingThrottledNanos() {
     return Math.max(0, throttledNanos - scheduler.getNowNanos() % CPU_QUOTA_PERIOD_NANOS);
+  }
+
+  /** Sets the CPU utilization that the process reports. Its tasks take no virtual time. */
+  public void setUtilization(double utilization) {
+    this.utilization = utilization;
+  }
+
+  double getUtilization() {
+    return utilization;
   }
 
   public void resumeProcess() {

@@ -137,10 +137,9 @@ public final class VirtualProcess implements NodeRuntime {
     return createQueue(name, SERIAL_DELAY);
   }
 
-  /** Tasks take no virtual time. */
   @Override
   public double getUtilization() {
-    return 0;
+    return machine.getUtilization();
   }
 
   @Override
