@@ -351,7 +351,8 @@ public final class ResetHandler {
     }
   }
 
-  private static boolean includesSignals(ResetWorkflowExecutionRequest request) {
+  /** Returns whether {@code request} reapplies the signals after its reset point. */
+  public static boolean includesSignals(ResetWorkflowExecutionRequest request) {
     return request.getResetReapplyType() != RESET_REAPPLY_TYPE_NONE
         && !request.getResetReapplyExcludeTypesList().contains(RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL);
   }

@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Continue-as-new passes state on, so the reset run gets the inputs of those successors again. A
  * retry or a cron run starts afresh, and what it has handled must not be repeated. From the first
- * such run on, the reset takes only the events that no workflow task has handled.
+ * such run on, the reset takes only the events that no workflow task has handled. The same
+ * applies to the signals of an open run that an earlier reset has separated from the base run.
  */
 final class WorkflowReset {
   /** Bounds the time of the reset of an old cron run. */
@@ -50,6 +51,9 @@ final class WorkflowReset {
 
   /** See {@link ResetBase#abandonedUpdateIds}. */
   private @Nullable List<String> abandonedUpdateIds = new ArrayList<>();
+
+  /** The chain's open run, if it is not among the successors of the base run. */
+  private @Nullable RunHistory separatedRun;
 
   WorkflowReset(LeaderCall call, ResetWorkflowExecutionRequest request) {
     this.call = call;
@@ -76,6 +80,7 @@ final class WorkflowReset {
             base ->
                 readContinuedRuns(base)
                     .thenCompose(this::readAbandonedRuns)
+                    .thenCompose(last -> readSignalsOfEarlierResets(base, last))
                     .thenCompose(
                         last ->
                             call.updateWorkflow(
@@ -126,13 +131,47 @@ final class WorkflowReset {
             });
   }
 
+  /** Collects the signals that are unhandled in or after {@code last}, and returns that run. */
+  private CompletableFuture<RunHistory> readSignalsOfEarlierResets(
+      RunHistory base, RunHistory last) {
+    if (Runs.isOpen(last.run()) || !ResetHandler.includesSignals(request)) {
+      return completedFuture(last);
+    }
+    return findRun("", (_, event) -> UnhandledSignals.isRequired(event))
+        .thenApply(
+            current -> {
+              Optional<RunHistory> open =
+                  current.filter(
+                      history ->
+                          Runs.isOpen(history.run())
+                              && Runs.getFirstRunId(history.run())
+                                  .equals(Runs.getFirstRunId(base.run())));
+              if (abandonedRunCount > 0) {
+                UnhandledSignals.listInTerminatedRun(last, open).forEach(this::addLaterEvent);
+              }
+              if (open.isPresent()) {
+                separatedRun = open.get();
+                UnhandledSignals.listInOpenRun(open.get(), base, laterEvents)
+                    .forEach(this::addLaterEvent);
+              }
+              return last;
+            });
+  }
+
   private static String getOriginRunId(RunHistory history) {
     return history.run().getOrigin().getLineage().getOriginRunId();
   }
 
   /** Reads the unhandled inputs of the run {@code runId}, unless it is deleted. */
   private CompletableFuture<Optional<RunHistory>> findRun(String runId) {
-    return readRun(runId, this::isUnhandledInput)
+    return findRun(
+        runId,
+        (run, event) -> isUnhandledInput(run, event) || UnhandledSignals.isUnhandled(run, event));
+  }
+
+  private CompletableFuture<Optional<RunHistory>> findRun(
+      String runId, BiPredicate<RunState, HistoryEvent> filter) {
+    return readRun(runId, filter)
         .thenApply(Optional::of)
         .exceptionallyCompose(
             failure ->
@@ -188,17 +227,31 @@ final class WorkflowReset {
     boolean isCurrent = current.getRunId().equals(last.run().getRunId());
     boolean isOutdated =
         !update.isOnWinningBranch(base.tipId())
-            || !update.isOnWinningBranch(last.tipId())
-            || (Runs.isOpen(last.run()) && !(isCurrent && hasSameInputs(last.run(), current)));
+            || hasChanged(update, last)
+            || (separatedRun != null && hasChanged(update, separatedRun));
     if (isOutdated && !StartHandler.isStartedBy(current, request.getRequestId())) {
       throw new ApiException(
           Code.UNAVAILABLE,
           "Workflow %s changed while its history was read.".formatted(decision.getWorkflowId()));
     }
+    List<HistoryEvent> events = new ArrayList<>(laterEvents);
+    if (separatedRun != null) {
+      current.getBufferedEventsList().stream()
+          .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+          .forEach(events::add);
+    }
     return ResetHandler.reset(
         decision,
         request,
-        new ResetBase(base.run(), base.events(), laterEvents, abandonedUpdateIds, isCurrent));
+        new ResetBase(base.run(), base.events(), events, abandonedUpdateIds, isCurrent));
+  }
+
+  private static boolean hasChanged(WorkflowTransaction update, RunHistory history) {
+    RunState run = history.run();
+    RunState current = update.getDecision().getRun();
+    return !update.isOnWinningBranch(history.tipId())
+        || (Runs.isOpen(run)
+            && !(current.getRunId().equals(run.getRunId()) && hasSameInputs(run, current)));
   }
 
   private static boolean hasSameInputs(RunState first, RunState second) {

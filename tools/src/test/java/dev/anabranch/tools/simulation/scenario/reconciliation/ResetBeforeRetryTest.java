@@ -20,6 +20,7 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,66 @@ class ResetBeforeRetryTest extends ThreeSiteFixture {
     String resetRunId = resetRun(firstRunId);
 
     assertThat(listSignals(resetRunId)).containsExactly(release);
+  }
+
+  @Test
+  void signalThatWaitsForACronRunReachesEachResetRunOnce() {
+    String firstRunId = startRun(createStart(AWAIT_RELEASE).setCronSchedule("@every 20s"));
+    String release = sendSignal(east, "release");
+    scenario.runFor(RETRY_WAIT);
+    String quote = sendSignal(east, "quote");
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(listSignals(resetRun(firstRunId))).containsExactly(release, quote);
+      scenario.runFor(Duration.ofSeconds(index));
+    }
+  }
+
+  @Test
+  void signalThatWaitsForTheRetryOfAResetRunReachesTheNextResetRun() {
+    String firstRunId = startRun(createRetriedStart(3600, AWAIT_RELEASE, new Step.Fail()));
+    String release = sendSignal(east, "release");
+    scenario.runFor(RETRY_WAIT);
+    resetRun(firstRunId);
+    scenario.runFor(RETRY_WAIT);
+    String quote = sendSignal(east, "quote");
+
+    assertThat(listSignals(resetRun(firstRunId))).containsExactly(release, quote);
+  }
+
+  @Test
+  void signalsBetweenResetsWithoutAWorkerAreEachReappliedOnce() {
+    String firstRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    List<String> signals = new ArrayList<>(List.of(sendSignal(east, "quote")));
+
+    for (int index = 0; index < 4; index++) {
+      if (index % 2 == 0) {
+        // The signal is buffered behind this task.
+        pollWorkflowTask(east);
+      }
+      signals.add(sendSignal(east, "quote"));
+
+      assertThat(listSignals(resetRun(firstRunId))).isEqualTo(signals);
+    }
+  }
+
+  @Test
+  void resetsOfTwoAttemptsPassOnOnlyTheUnhandledSignal() {
+    SimulatedWorker worker = east.startWorker();
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+            createRetriedStart(1, AWAIT_RELEASE, new Step.Fail()).build());
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    String firstRunId = closeRun();
+    String secondRunId = closeRun();
+    worker.kill();
+    String quote = sendSignal(east, "quote");
+
+    resetRun(secondRunId);
+
+    assertThat(listSignals(resetRun(firstRunId)))
+        .containsExactly(listSignals(firstRunId).getFirst(), quote);
   }
 
   @Test
