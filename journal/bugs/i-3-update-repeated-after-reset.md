@@ -7,3 +7,5 @@
 - **Failed attempt:** The first fix forgot all IDs if the base run did not lead to the current one, as in a second reset. An independent tester (a model) showed it (`SecondResetTest`).
 - **Remains:** With over 2,000 excluded IDs, the reset still forgets all.
 - **Test:** `RepeatedUpdateTest.resetThatExcludesUpdatesRemembersOneBeforeItsResetPoint` and `updateThatAResetExcludedRunsAgainOnce`
+- **Why the limit stays (on paper):** The hashes are part of the state of each later run, so they need a bound. Keeping the earlier IDs without them would acknowledge an excluded
+  update that the run lacks. Refusing the reset would leave no way to discard the updates of a workflow that they have broken.
