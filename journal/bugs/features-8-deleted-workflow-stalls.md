@@ -6,3 +6,5 @@
 - **Fix:** A start that resolves to a closed run is not repeated again.
 - **Test:** `ScheduleRollbackScenarioTest.scheduleContinuesAfterItsUnconfirmedWorkflowIsDeleted`
 - **Cost:** None.
+- **Later change:** A schedule waits until any close is confirmed, [also a deletion](schedule-overlaps-after-rolled-back-deletion.md). During a lag it now
+  starts nothing, with or without the deletion, and the oldest waiting action starts when the lag ends.

@@ -2,7 +2,9 @@
 
 - **Found by:** an independent tester (a model), as a lead. The test reproduced it.
 - **Cause:** A missing run counted as a confirmed close.
-- **Fix:** The deletion of a workflow that a second site has stored must be confirmed too.
-- **Test:** `StrandedScheduledRunTest.skipPolicyHoldsWhenOnlyTheEndOfTheEarlierRunIsStranded`
-- **Failed attempt:** Waiting for every deletion stopped the schedule of [features-8](features-8-deleted-workflow-stalls.md) again.
-- **Remains:** If the start is unconfirmed at the deletion, replicates afterwards, and the deletion does not, the two can overlap. Further actions wait for both.
+- **First fix, incomplete:** Only the deletion of a workflow that a second site had stored needed a confirmation, so that the schedule of
+  [features-8](features-8-deleted-workflow-stalls.md) went on during a lag. A start that was in flight could then arrive without its deletion, and the two overlapped.
+  The active site cannot tell such a start from one that never arrives.
+- **Fix:** Every deletion must be confirmed, like any other close.
+- **Test:** `StrandedScheduledRunTest.skipPolicyHoldsWhenOnlyTheEndOfTheEarlierRunIsStranded` and `skipPolicyHoldsWhenOnlyTheStartOfADeletedRunReplicatesLate`
+- **Cost:** While replication lags, the next action waits after a deletion as it does after a completion.

@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Continue-as-new passes state on, so the reset run gets the inputs of those successors again. A
  * retry or a cron run starts afresh, and what it has handled must not be repeated. From the first
- * such run on, the reset takes only the events that no workflow task has handled. The same
- * applies to the signals of an open run that an earlier reset has separated from the base run.
+ * such run on, the reset takes only the events that no workflow task has handled. The same applies
+ * to the signals of an open run that an earlier reset has separated from the base run.
  */
 final class WorkflowReset {
   /** Bounds the time of the reset of an old cron run. */

@@ -43,7 +43,7 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
   }
 
   /** Returns whether no second site is known to have stored the running workflow. */
-  static boolean hasUnconfirmedStart(ScheduleEditor schedule, WorkflowState state) {
+  private static boolean hasUnconfirmedStart(ScheduleEditor schedule, WorkflowState state) {
     String requestId = schedule.getStartRequestId(schedule.getProgress().getRunningAction());
     return ChildModes.findUnconfirmedCommand(state, requestId) != null;
   }

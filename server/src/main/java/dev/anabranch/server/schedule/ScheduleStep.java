@@ -84,8 +84,7 @@ final class ScheduleStep implements JobStep {
         OrphanStates.readStates(partition, key, state, workflows);
     return workflows
         .findClosedWorkflow()
-        .thenCompose(
-            closed -> checkClose(key, closed, ScheduleRollbacks.hasUnconfirmedStart(stored, state)))
+        .thenCompose(closed -> checkClose(key, closed))
         .thenCompose(
             close ->
                 orphans.thenCombine(
@@ -104,11 +103,11 @@ final class ScheduleStep implements JobStep {
             partition.getSession().getLoop());
   }
 
-  /** A deletion is a close, unless the workflow would roll back with it. */
+  /** A deletion is a close. It can roll back alone even if the start is still unconfirmed. */
   private CompletableFuture<Optional<Close>> checkClose(
-      WorkflowKey key, Optional<ClosedWorkflow> closed, boolean hasUnconfirmedStart) {
-    if (closed.isEmpty() || (closed.get().isMissing() && hasUnconfirmedStart)) {
-      return CompletableFuture.completedFuture(closed.map(missing -> new Close(missing, true)));
+      WorkflowKey key, Optional<ClosedWorkflow> closed) {
+    if (closed.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
     }
     return confirmations
         .checkClose(key.namespaceId(), closed.get())

@@ -2,8 +2,8 @@ package dev.anabranch.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.RunHistory;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;

@@ -52,12 +52,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @ParameterizedClass
 @ValueSource(booleans = {true, false})
 final class ScheduleRollbackScenarioTest {
+  private final boolean confirmsCloses;
   private final Scenario scenario;
   private final SimulatedSite eastSite;
   private final ScenarioClient east;
   private final ScenarioClient west;
 
   ScheduleRollbackScenarioTest(boolean confirmsCloses) {
+    this.confirmsCloses = confirmsCloses;
     scenario = Scenario.start(confirmsCloses ? SMALL : SMALL.withUnconfirmedMessages());
     eastSite = scenario.getSite("east");
     east = eastSite.getClient();
@@ -127,7 +129,7 @@ final class ScheduleRollbackScenarioTest {
   @Test
   void scheduleContinuesAfterItsUnconfirmedWorkflowIsDeleted() {
     createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
-    eastSite.holdReplication();
+    var hold = eastSite.holdReplication();
     patchSchedule(east, createTrigger(Instant.EPOCH));
     scenario.runFor(Duration.ofSeconds(1));
     east.call(
@@ -136,6 +138,11 @@ final class ScheduleRollbackScenarioTest {
 
     patchSchedule(east, createTrigger());
     scenario.runFor(Duration.ofSeconds(5));
+    if (confirmsCloses) {
+      assertThat(east.listRuns()).isEmpty();
+      hold.heal();
+      scenario.runFor(Duration.ofSeconds(5));
+    }
 
     assertThat(east.listRuns()).hasSize(1);
     assertThat(describeSchedule(east).getInfo().getActionCount()).isEqualTo(2);

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A schedule and its workflow are in different partitions, whose tails arrive separately. */
 final class StrandedScheduledRunTest {
@@ -117,9 +116,6 @@ final class StrandedScheduledRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The deletion of a workflow with an unconfirmed start counts at once",
-      withExceptions = AssertionError.class)
   void skipPolicyHoldsWhenOnlyTheStartOfADeletedRunReplicatesLate() {
     ScenarioClient east = scenario.getSite("east").getClient();
     scenario.runFor(Duration.ofSeconds(15));
