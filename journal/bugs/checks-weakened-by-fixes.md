@@ -7,12 +7,30 @@
 | `SiteAdditionScenarioTest`, for one site of one node | The site waits for the added one after its restart, so the probe for errors starts later | Not possible without reopening [j-4](j-4-copy-from-before-added-sites.md) |
 | `ReturningNodeTest.nodesOfASecondFoundingHaltWhenTheyReachTheSite` | It clears the site's records of leaders and entries, because it founds the site twice on purpose. Before, it passed only while no terms collided | Not possible while a second founding is; `isolatedEmptyFoundersFoundNoSecondSite` is expected to fail |
 | 15 scenario classes about orphans and unconfirmed messages, and the simulator seeds divisible by 3 | They run with `reconciliation.confirm-messages: false`, because the default no longer has their precondition. `UnconfirmedMessageScenarioTest` and the other seeds cover the default | Not needed while earlier releases and namespaces of two sites reach that code |
-| `SingleEffectInvariant`, `OrphanSignalInvariant` | The first allows a parent's signal once more at another child that some branch addressed. The second accepts an orphan's termination without a command | Not needed while an orphan of 0.1.0 gets no command |
-| `UpdateOrderInvariant` | It exempts any task whose worker sent a closing command, and no longer checks the flush of a buffer | Fix the order at a refused close |
-| `StateFoldInvariant` | It accepts an intermediate state that lacks only purged details or arguments. Only its author has reviewed that | Have it reviewed |
-| `SnapshotSourceLoss` | It takes a tree of which no node has a row for reclaimed | Record each reclamation in the ledger |
-| `RetentionCasesTest` | One case pauses a site that it had killed, because the global group now waits for a killed one | Add the kill, and assert that wait |
-| `RollbackReportInvariant`, and the count of purged heartbeats | The first joins the consecutive records of one switch. The second also counts rejected updates | Compare the parts' tips, and count the two apart |
+
+## Restored after an independent review
+
+A model that had written none of the changes compared each changed check with its earlier form.
+
+| Check | Was weaker because | Now |
+| --- | --- | --- |
+| `SingleEffectInvariant` | A parent's signal could reach a second child although the first was no orphan | The first child must be an orphan, and a branch must have addressed the second |
+| `OrphanSignalInvariant` | Any termination with the orphan's identity counted | A branch must have commanded it, except for a chain of format version 1, which gets no command |
+| `UpdateOrderInvariant` | It no longer checked the flush of a buffer | It has that check again, beside the narrower exemption for a refused close |
+| `RollbackReportInvariant` | It joined any consecutive records of one switch | It joins a record only to one of at least 128 KiB |
+| `SnapshotSourceLoss` | It took a tree of which no node had a row for reclaimed | A garbage-collection watermark must also cover the tree's tip |
+| `RetentionCasesTest` | One case paused a site that it had killed | It has both faults, and asserts the global group's wait after the kill |
+| `RandomSimulationTest` | Rejected updates counted as purged heartbeats | It requires both kinds |
+
+## Reviewed and kept
+
+| Check | Reason |
+| --- | --- |
+| `StateFoldInvariant` | The old check was wrong: no site can fold details that were purged. An accepted activity or update must equal the fold of the purged rows, and the winning tip is never exempt. |
+| `PartialOutage` | It expects a failover after one failure. A sync that outlasted its fault was a second one, whose wait `AwaitedNodeTest` asserts. |
+| `LongPollDurationTest` | It asserts the shorter wait as exactly as the longer one |
+| `ForwardedReadCasesTest` | It follows page tokens as the SDKs do, and asserts the same result |
+| `RolledBackCloseTest`, `ShownTailTest` | Each replaces an expected failure with the wait that fixes it, and then asserts the complete history |
 
 ## Restored for the default of restarted disks
 

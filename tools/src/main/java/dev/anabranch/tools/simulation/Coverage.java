@@ -76,7 +76,9 @@ public final class Coverage {
             .map(transition -> transition.getTransition().getParentId())
             .collect(Collectors.toSet());
     addCount("history.transitions", tree.getTransitions().size());
-    addCount("history.heartbeats-purged", tree.getPurgedHeartbeats().size());
+    List<StoredTransition> purged = List.copyOf(tree.getPurgedHeartbeats());
+    countRecords("history.heartbeats-purged", purged, TransitionRecord::hasActivityHeartbeatRecorded);
+    countRecords("history.update-arguments-purged", purged, TransitionRecord::hasUpdateAdmitted);
     addCount("history.transitions-rolled-back", losers.size());
     addCount("history.forks", tree.getTransitions().size() - parentIds.size());
     countRecords("history.runs-lost", losers, TransitionRecord::hasRunStarted);

@@ -1,5 +1,8 @@
 package dev.anabranch.tools.simulation;
 
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import dev.anabranch.protocol.replication.LogDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -92,7 +95,24 @@ record SnapshotSourceLoss(Scenario scenario, List<SimulatedSite> survivors, Cove
     }
     scenario.getLedger().getTrees().stream()
         .filter(tree -> !storedWorkflowIds.contains(tree.getWorkflowId()))
+        .filter(tree -> scenario.getNodes().stream().anyMatch(node -> hasReclaimedTip(node, tree)))
         .forEach(tree -> scenario.getLedger().recordReclamation(replacedSite.getName(), tree));
+  }
+
+  /** A reclamation raises the garbage-collection watermark of the log that has the tree's tip. */
+  private static boolean hasReclaimedTip(SimulatedNode node, WorkflowTree tree) {
+    StoredTransition tip = tree.getWinningTip();
+    byte[] rowKey =
+        PartitionTable.REPLICATION_DESCRIPTOR
+            .startKey()
+            .addString(tree.getKey().namespaceId())
+            .addLong(tip.getVersion())
+            .build();
+    byte[] row =
+        node.getMachine().getDisk().getRows().get(PartitionRows.buildStoreKey(tree.getPartitionIndex(), rowKey));
+    return row != null
+        && PartitionRows.parseRow(LogDescriptor.parser(), ByteString.copyFrom(row)).getGcWatermarkSequence()
+            >= tip.getId().getOriginSequence();
   }
 
   private boolean isReplaceable(SimulatedSite source) {

@@ -37,6 +37,7 @@ final class RandomSimulationTest {
           "history.signals-late",
           "history.steps-salvaged",
           "history.trees-reclaimed",
+          "history.update-arguments-purged",
           "history.updates",
           "server.cache-misses",
           "server.checkpoints",

@@ -15,6 +15,9 @@ import java.util.List;
 
 /** Each time a site abandons its winning branch, it reports a rollback that says so (R8). */
 final class RollbackReportInvariant implements Invariant {
+  /** Half the size at which a site begins another record for the same switch. */
+  private static final int MIN_PART_BYTES = 128 << 10;
+
   @Override
   public void checkFinalState(FinalState state) {
     for (FinalState.SiteState site : state.sites()) {
@@ -39,8 +42,9 @@ final class RollbackReportInvariant implements Invariant {
   /** Returns one record for the consecutive records of each switch, with their total content. */
   private static List<RollbackRecord> joinParts(List<RollbackRecord> records) {
     List<RollbackRecord> joined = new ArrayList<>();
-    for (RollbackRecord record : records) {
-      if (joined.isEmpty() || !isNextPart(joined.getLast(), record)) {
+    for (int index = 0; index < records.size(); index++) {
+      RollbackRecord record = records.get(index);
+      if (index == 0 || !isNextPart(records.get(index - 1), record)) {
         joined.add(record);
         continue;
       }
@@ -58,6 +62,7 @@ final class RollbackReportInvariant implements Invariant {
 
   private static boolean isNextPart(RollbackRecord earlier, RollbackRecord later) {
     return later.getSequence() == earlier.getSequence() + 1
+        && earlier.getSerializedSize() >= MIN_PART_BYTES
         && later.getKind() == earlier.getKind()
         && later.getForkId().equals(earlier.getForkId())
         && later.getLosingTipId().equals(earlier.getLosingTipId())

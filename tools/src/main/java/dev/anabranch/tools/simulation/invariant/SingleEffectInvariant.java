@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import dev.anabranch.protocol.transition.SenderRelation;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.HashMultimap;
@@ -121,8 +122,8 @@ final class SingleEffectInvariant implements Invariant {
   }
 
   /**
-   * Two branches of a parent can address one message to different children. Its winning branch does
-   * so only if a rollback has ended the first child.
+   * Two branches of a parent can address one message to different children, of which the first
+   * is then an orphan. Its winning branch does so only if a rollback has already ended the first.
    */
   private boolean isFirstDelivery(
       InputReceipt input, @Nullable String earlierStartId, String startId) {
@@ -135,6 +136,8 @@ final class SingleEffectInvariant implements Invariant {
             .containsAll(List.of(earlierStartId, startId));
     return !earlierStartId.equals(startId)
         && childStartIdsByInputId.containsEntry(input.getInputId(), startId)
-        && (!winnerAddressesBoth || orphans.containsChain(earlierStartId));
+        && input.getSenderRelation() == SenderRelation.SENDER_RELATION_PARENT_OR_CHILD
+        && (orphans.containsChain(earlierStartId)
+            || (!winnerAddressesBoth && orphans.hasTerminationCommand(earlierStartId)));
   }
 }

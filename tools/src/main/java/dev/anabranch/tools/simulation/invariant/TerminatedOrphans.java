@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -11,8 +12,11 @@ import java.util.Set;
 /**
  * The chains that a rollback has ended: by a termination on the branch that is being read, or by a
  * replacement. A command leaves its sender unconfirmed, so a replacement counts from any branch.
+ * A termination counts only if a branch has commanded it, or if no command can reach the chain.
  */
 final class TerminatedOrphans {
+  private final Set<String> commandedStartIds = new HashSet<>();
+  private final Set<String> suspendableStartIds = new HashSet<>();
   private final Set<String> replacedStartIds = new HashSet<>();
   private final Set<String> terminatedStartIds = new HashSet<>();
 
@@ -23,6 +27,9 @@ final class TerminatedOrphans {
   void addCommands(StoredTransition transition) {
     for (TransitionRecord record : transition.getRecords()) {
       WorkflowMessage message = record.getMessageEnqueued();
+      if (message.getChildModeCommand().getMode() == ChildMode.CHILD_MODE_TERMINATED) {
+        commandedStartIds.add(message.getChildMessageId());
+      }
       if (message.getChildModeCommand().getIsReplaced()) {
         replacedStartIds.add(message.getChildMessageId());
       }
@@ -31,10 +38,14 @@ final class TerminatedOrphans {
 
   void beginBranch() {
     terminatedStartIds.clear();
+    suspendableStartIds.clear();
   }
 
   /** Receives each record of a branch in order, with the chain that is current at it. */
   void addRecord(TransitionRecord record, String startId) {
+    if (record.getRunStarted().getIsSuspendable()) {
+      suspendableStartIds.add(startId);
+    }
     if (RollbackTermination.ORPHAN.matchesEvent(record.getEvent())) {
       terminatedStartIds.add(startId);
     }
@@ -44,7 +55,13 @@ final class TerminatedOrphans {
     return terminatedStartIds.contains(startId);
   }
 
+  boolean hasTerminationCommand(String startId) {
+    return commandedStartIds.contains(startId);
+  }
+
   boolean containsChain(String startId) {
-    return isTerminated(startId) || replacedStartIds.contains(startId);
+    return replacedStartIds.contains(startId)
+        || (isTerminated(startId)
+            && (hasTerminationCommand(startId) || !suspendableStartIds.contains(startId)));
   }
 }

@@ -19,7 +19,8 @@ import java.util.TreeSet;
 
 /**
  * A run gets a re-injected signal only after it has accepted or rejected the updates that were
- * re-injected before it, unless a worker has tried to close the run without that signal.
+ * re-injected before it, unless a worker has tried to close the run without that signal. That
+ * task must then fail.
  */
 final class UpdateOrderInvariant implements Invariant {
   private final Set<TaskId> closingTaskIds = new HashSet<>();
@@ -64,6 +65,7 @@ final class UpdateOrderInvariant implements Invariant {
 
   private void checkTree(WorkflowTree tree) {
     Set<String> undecidedIds = new TreeSet<>();
+    Set<String> idsBeforeBufferedSignal = new TreeSet<>();
     boolean isTaskClosing = false;
     for (StoredTransition transition : tree.getWinningTip().getBranch()) {
       for (TransitionRecord record : transition.getRecords()) {
@@ -81,6 +83,19 @@ final class UpdateOrderInvariant implements Invariant {
           isTaskClosing =
               closingTaskIds.contains(new TaskId(tree.getWorkflowId(), transition.getId()));
         }
+        if (record.hasBufferedEvent() && isReinjectedSignal(tree, record)) {
+          idsBeforeBufferedSignal.addAll(undecidedIds);
+        } else if (event.hasWorkflowTaskFailedEventAttributes()
+            || event.hasWorkflowTaskTimedOutEventAttributes()
+            || record.getTransientTaskDiscarded().getFailed()) {
+          idsBeforeBufferedSignal.clear();
+        }
+        idsBeforeBufferedSignal.retainAll(undecidedIds);
+        verify(
+            !record.hasBufferFlushed() || idsBeforeBufferedSignal.isEmpty(),
+            "%s flushes a re-injected signal before the workflow has got the updates %s",
+            transition,
+            idsBeforeBufferedSignal);
         verify(
             undecidedIds.isEmpty()
                 || (record.hasBufferedEvent() && isTaskClosing)

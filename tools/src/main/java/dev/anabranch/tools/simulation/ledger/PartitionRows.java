@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.ledger;
 
+import com.google.common.primitives.Bytes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.VerifyException;
@@ -28,6 +29,10 @@ public final class PartitionRows {
   /** Returns the partition of {@code storeKey}, or a negative number for any other row. */
   public static int getPartitionIndex(byte[] storeKey) {
     return Short.toUnsignedInt(Shorts.fromByteArray(storeKey)) - FIRST_PARTITION_PREFIX;
+  }
+
+  public static byte[] buildStoreKey(int partitionIndex, byte[] rowKey) {
+    return Bytes.concat(Shorts.toByteArray((short) (FIRST_PARTITION_PREFIX + partitionIndex)), rowKey);
   }
 
   public static boolean isInTable(byte[] storeKey, PartitionTable table) {

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -260,8 +261,8 @@ class RetentionCasesTest extends RetentionFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void branchRepairWaitsForTheOnlySiteThatHasAKeptInput(boolean isRetired) {
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void branchRepairWaitsForTheOnlySiteThatHasAKeptInput(boolean restartsEast, boolean isRetired) {
     scenario.expectLossOfConfirmedHistory();
     String runId = startReplicated(AWAIT_RELEASE);
     central.getClient().failOverGracefully();
@@ -278,8 +279,11 @@ class RetentionCasesTest extends RetentionFixture {
     isolation.heal();
     east.startNodes();
     scenario.runFor(Duration.ofSeconds(30));
-    // After a restart of east, the global group would wait for central, and no repair would start.
-    east.getNodes().forEach(node -> node.getMachine().pauseProcess());
+    if (restartsEast) {
+      east.killNodes();
+    } else {
+      east.getNodes().forEach(node -> node.getMachine().pauseProcess());
+    }
     central.killNodes();
     scenario.runFor(Duration.ofSeconds(10));
     west.getClient()
@@ -295,7 +299,12 @@ class RetentionCasesTest extends RetentionFixture {
     cut.heal();
     east.startNodes();
     scenario.runFor(Duration.ofMinutes(1));
-    assertThat(getStatus(east).getQuarantinedCount()).isOne();
+    // After a restart of east, the global group waits for central, and no repair starts.
+    assertThat(getStatus(east).getQuarantinedCount()).isEqualTo(restartsEast ? 0 : 1);
+    if (restartsEast) {
+      assertThat(east.getClient().describeNamespace().getNodeWaitsList())
+          .anySatisfy(wait -> assertThat(wait).contains("global metadata group", "central-1"));
+    }
     if (isRetired) {
       west.getClient()
           .call(
