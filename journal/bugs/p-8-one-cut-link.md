@@ -9,4 +9,6 @@
 - **Test.** `CutLinkTest`. The six cases without disconnects were run before, and failed.
 - **Failed attempt.** The first fix stopped pinging a peer that no longer served. On real sockets each failed dial makes a peer suspect, so neither end was evicted.
 - **Rejected.** Relaying calls through a third node. Task offers and deliveries would need it too.
-- **Remaining.** The limit on evictions applies: a site of fewer than ten nodes evicts none while another node is down or evicted. Calls that a client still sends to the node out of service can fail.
+- **Second fix.** A node that was down used up the limit on evictions, so both ends kept serving. It no longer counts for a cut link, provided that most nodes still serve.
+  `oneEndLeavesServiceWhileAnotherNodeIsDown` failed before. Having no limit for cut links was rejected: pings also fail under overload, and the site could then evict almost half of its nodes.
+- **Remaining.** A site of fewer than ten nodes evicts none while another is evicted (`oneEndLeavesServiceWhileAnotherNodeIsEvicted`, expected to fail), nor one of four while another is down. Calls that a client still sends to the node out of service can fail.

@@ -106,7 +106,7 @@ final class SlowNodeDetector {
     }
     if (!isSlow
         || !hasHeldFor(conditionStartNanos, name, true, CONFIRMATION_TIME)
-        || !canEvict(state)) {
+        || !canEvict(state, /* hasCutLink= */ !unreachablePeers.isEmpty())) {
       return node;
     }
     LOG.warn(
@@ -152,10 +152,17 @@ final class SlowNodeDetector {
         .toList();
   }
 
-  private boolean canEvict(SiteState state) {
-    int memberCount = listActiveNames(state).size();
-    return memberCount - listServingNames(state).size()
-        < Math.max(1, memberCount / MEMBERS_PER_EVICTION);
+  /**
+   * A node with a cut link fails calls, so the nodes that are down do not count
+   * toward its limit. Most nodes must still serve, or {@link #decideRecovery} would end the eviction.
+   */
+  private boolean canEvict(SiteState state, boolean hasCutLink) {
+    List<String> names = listActiveNames(state);
+    int servingCount = listServingNames(state).size();
+    int limit = Math.max(1, names.size() / MEMBERS_PER_EVICTION);
+    long evictedCount = names.stream().filter(name -> SiteStates.isEvicted(state, name)).count();
+    return names.size() - servingCount < limit
+        || (hasCutLink && evictedCount < limit && 2 * (servingCount - 1) > names.size());
   }
 
   private Optional<PeerComparison> compareWithPeers(SiteState state, String name) {

@@ -82,9 +82,6 @@ final class CutLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A site of fewer than ten nodes evicts none while another is down",
-      withExceptions = AssertionError.class)
   void oneEndLeavesServiceWhileAnotherNodeIsDown() {
     Scenario scenario =
         Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(5));
@@ -96,6 +93,31 @@ final class CutLinkTest {
         .getNetwork()
         .cutRoutes(Route.matchOneWay(nodes.get(3).getNodeId(), nodes.get(4).getNodeId()));
     scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(nodes.subList(3, 5)).filteredOn(CutLinkTest::isHealthy).hasSize(1);
+    scenario.getSite("east").startWorker();
+    for (int index : List.of(0, 1, 3, 4)) {
+      if (index < 2 || isHealthy(nodes.get(index))) {
+        runWorkflows(scenario, nodes.get(index), "cut");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site of fewer than ten nodes evicts only one",
+      withExceptions = AssertionError.class)
+  void oneEndLeavesServiceWhileAnotherNodeIsEvicted() {
+    Scenario scenario =
+        Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(5));
+    List<SimulatedNode> nodes = scenario.getSite("east").getNodes();
+
+    for (int index : List.of(1, 3)) {
+      scenario
+          .getNetwork()
+          .cutRoutes(Route.matchOneWay(nodes.get(index).getNodeId(), nodes.get(index + 1).getNodeId()));
+      scenario.runFor(Duration.ofSeconds(30));
+    }
 
     assertThat(nodes.subList(3, 5)).anyMatch(node -> !isHealthy(node));
   }
