@@ -33,3 +33,7 @@ change of members, and one that remembers it refuses its vote or wins the electi
 With several sites that state exists; see `former-nodes-register-as-their-site.md`. Former nodes that reach no other site serve nothing, like any site that restarts while isolated.
 Those that do are refused while the current nodes hold the lease. If the current nodes are cut off from the other sites too, a third execution applies: D, E and F are destroyed,
 and the site is started on its copies. It must resume, and all running nodes receive the same messages.
+
+Another model checked this argument for a fix that waits or refuses. With one site, the copies precede every change of members, so no rule about such changes reaches them. Only an
+operator's consent after each restart of all nodes would. With several sites, the global leader could refuse nodes that it knows to be replaced until an operator retires the site. That
+would make the third execution need an operator, and was not tried.

@@ -12,5 +12,7 @@
 - **Why no fix is possible.** A node's behavior depends on its configuration, its disk and the messages that it receives. All three are the same as in the first start
   of these founders, for as long as the cut lasts. A first start founds the site after a finite time, so this one does if the cut is longer. A flag for the first
   start would be in the same service definition at the second.
+- **Waiting or refusing** was considered again by another model. Any wait that these founders can end alone has the same flaw. The only exact rule is that no site is founded
+  until an operator sends a command to its running nodes. That is possible, but ends the unattended first start and the unattended rebuild of a wiped site, so it was not built.
 - **With several sites,** such founders serve nothing while the site holds its lease, or while they reach no other site; see `former-nodes-register-as-their-site.md`.
 - **Cost.** The first start of a site takes up to 2 s longer, except for `anabranch dev`.

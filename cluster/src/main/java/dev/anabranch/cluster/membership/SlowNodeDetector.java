@@ -153,8 +153,8 @@ final class SlowNodeDetector {
   }
 
   /**
-   * A node with a cut link fails calls, so the nodes that are down do not count
-   * toward its limit. Most nodes must still serve, or {@link #decideRecovery} would end the eviction.
+   * A node with a cut link fails calls, so the nodes that are down do not count toward its limit.
+   * Most nodes must still serve, or {@link #decideRecovery} would end the eviction.
    */
   private boolean canEvict(SiteState state, boolean hasCutLink) {
     List<String> names = listActiveNames(state);

@@ -77,7 +77,8 @@ public final class Coverage {
             .collect(Collectors.toSet());
     addCount("history.transitions", tree.getTransitions().size());
     List<StoredTransition> purged = List.copyOf(tree.getPurgedHeartbeats());
-    countRecords("history.heartbeats-purged", purged, TransitionRecord::hasActivityHeartbeatRecorded);
+    countRecords(
+        "history.heartbeats-purged", purged, TransitionRecord::hasActivityHeartbeatRecorded);
     countRecords("history.update-arguments-purged", purged, TransitionRecord::hasUpdateAdmitted);
     addCount("history.transitions-rolled-back", losers.size());
     addCount("history.forks", tree.getTransitions().size() - parentIds.size());

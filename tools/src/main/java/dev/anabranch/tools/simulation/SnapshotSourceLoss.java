@@ -1,8 +1,5 @@
 package dev.anabranch.tools.simulation;
 
-import dev.anabranch.tools.simulation.ledger.StoredTransition;
-import dev.anabranch.tools.simulation.ledger.WorkflowTree;
-import dev.anabranch.protocol.replication.LogDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -11,11 +8,14 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
@@ -109,9 +109,13 @@ record SnapshotSourceLoss(Scenario scenario, List<SimulatedSite> survivors, Cove
             .addLong(tip.getVersion())
             .build();
     byte[] row =
-        node.getMachine().getDisk().getRows().get(PartitionRows.buildStoreKey(tree.getPartitionIndex(), rowKey));
+        node.getMachine()
+            .getDisk()
+            .getRows()
+            .get(PartitionRows.buildStoreKey(tree.getPartitionIndex(), rowKey));
     return row != null
-        && PartitionRows.parseRow(LogDescriptor.parser(), ByteString.copyFrom(row)).getGcWatermarkSequence()
+        && PartitionRows.parseRow(LogDescriptor.parser(), ByteString.copyFrom(row))
+                .getGcWatermarkSequence()
             >= tip.getId().getOriginSequence();
   }
 

@@ -115,7 +115,8 @@ final class CutLinkTest {
     for (int index : List.of(1, 3)) {
       scenario
           .getNetwork()
-          .cutRoutes(Route.matchOneWay(nodes.get(index).getNodeId(), nodes.get(index + 1).getNodeId()));
+          .cutRoutes(
+              Route.matchOneWay(nodes.get(index).getNodeId(), nodes.get(index + 1).getNodeId()));
       scenario.runFor(Duration.ofSeconds(30));
     }
 

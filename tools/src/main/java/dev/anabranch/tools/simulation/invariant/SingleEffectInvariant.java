@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.protocol.transition.SenderRelation;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.HashMultimap;
@@ -8,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.SenderRelation;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.tools.simulation.client.CallRecord;
@@ -122,8 +122,8 @@ final class SingleEffectInvariant implements Invariant {
   }
 
   /**
-   * Two branches of a parent can address one message to different children, of which the first
-   * is then an orphan. Its winning branch does so only if a rollback has already ended the first.
+   * Two branches of a parent can address one message to different children, of which the first is
+   * then an orphan. Its winning branch does so only if a rollback has already ended the first.
    */
   private boolean isFirstDelivery(
       InputReceipt input, @Nullable String earlierStartId, String startId) {

@@ -93,7 +93,8 @@ final class StateFoldInvariant implements Invariant {
       return false;
     }
     return state.equals(expected)
-        || (!tip.equals(tip.getTree().getWinningTip()) && lacksOnlyPurgedDetails(state, expected, tip))
+        || (!tip.equals(tip.getTree().getWinningTip())
+            && lacksOnlyPurgedDetails(state, expected, tip))
         || (isDeletedRunReclaimed(tip, expected.getDeletedRun().getRunId())
             && !state.hasDeletedRun()
             && state.equals(

@@ -1,7 +1,7 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.engine.state.RollbackTermination;
+import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
@@ -11,8 +11,8 @@ import java.util.Set;
 
 /**
  * The chains that a rollback has ended: by a termination on the branch that is being read, or by a
- * replacement. A command leaves its sender unconfirmed, so a replacement counts from any branch.
- * A termination counts only if a branch has commanded it, or if no command can reach the chain.
+ * replacement. A command leaves its sender unconfirmed, so a replacement counts from any branch. A
+ * termination counts only if a branch has commanded it, or if no command can reach the chain.
  */
 final class TerminatedOrphans {
   private final Set<String> commandedStartIds = new HashSet<>();

@@ -19,8 +19,8 @@ import java.util.TreeSet;
 
 /**
  * A run gets a re-injected signal only after it has accepted or rejected the updates that were
- * re-injected before it, unless a worker has tried to close the run without that signal. That
- * task must then fail.
+ * re-injected before it, unless a worker has tried to close the run without that signal. That task
+ * must then fail.
  */
 final class UpdateOrderInvariant implements Invariant {
   private final Set<TaskId> closingTaskIds = new HashSet<>();

@@ -1,10 +1,10 @@
 package dev.anabranch.tools.simulation.ledger;
 
-import com.google.common.primitives.Bytes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -32,7 +32,8 @@ public final class PartitionRows {
   }
 
   public static byte[] buildStoreKey(int partitionIndex, byte[] rowKey) {
-    return Bytes.concat(Shorts.toByteArray((short) (FIRST_PARTITION_PREFIX + partitionIndex)), rowKey);
+    return Bytes.concat(
+        Shorts.toByteArray((short) (FIRST_PARTITION_PREFIX + partitionIndex)), rowKey);
   }
 
   public static boolean isInTable(byte[] storeKey, PartitionTable table) {
