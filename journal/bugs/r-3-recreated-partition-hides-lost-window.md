@@ -5,6 +5,8 @@
   4 signals never arrived, but `describe` did not report the window as lost, and `rollback steps` printed no `INCOMPLETE`.
 - **Cause.** The directory sees `Replica.recreateGroup` only as a restart. `SiteEditor.markWindowsLost` runs only for a new incarnation or a retirement.
   From the code, `CompleteVersions` then records the version as complete, because it assumes that a source with new disks has been marked.
-- **State.** Open; no fix was tried, for lack of time. The partition must store that it was created again, and have the directory mark the site's windows before it reports a version as complete.
-  That needs a new directory command and a stored marker.
-- **Test.** `RecreatedPartitionWindowTest`, marked as expected to fail. Its control, in which the whole site starts empty, passes.
+- **Fix.** A partition that restarts without any origin log stores that in its `RestartRecord`. Its `RenewVersionsCommand` then also marks the site's windows as lost.
+  The partition is blocked until it has that revision, so it reports none of those versions as complete.
+- **Test.** `RecreatedPartitionWindowTest`. Two cases failed before, one with a second restart before the directory is reached. A restart with all disks marks nothing.
+- **Cost.** The mark covers the whole site. A window whose tail had not arrived in full is reported as lost even if the new partition had no part in it, and no activation waits for that tail.
+  So is the window of a partition that restarts before its very first entry. A global leader of 0.2.0 ignores the new field.

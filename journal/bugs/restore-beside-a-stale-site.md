@@ -15,4 +15,4 @@
 - **Cause:** the versions continued from the backup or the stale site, although the lost sites had used later ones.
 - **Fix:** a global group that resumes while a site is being restored skips revisions and versions by the wall clock, as after a restore of all sites.
 - **Test:** `StaleSurvivorRestoreTest.restoreRepeatsNoVersionFromAfterTheBackups`. It was not run without the fix.
-- **Remaining:** from the code, versions can still repeat if both sites start empty beside a stale third, without a declaration.
+- **Sibling:** `two-empty-sites-repeat-versions.md`.

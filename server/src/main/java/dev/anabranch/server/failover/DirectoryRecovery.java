@@ -20,7 +20,6 @@ import dev.anabranch.server.namespace.MetadataTable;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  *       revisions, so it does not end that wait.
  *   <li>After a restore of all sites no copy exists. The group skips as many revisions and
  *       failovers as the wall clock has milliseconds, because nothing else distinguishes two
- *       restores of one backup.
+ *       restores of one backup. It does the same if most voters are at sites with new disks.
  *   <li>The backup of a namespace's site can predate its join, so the sites that it has recently
  *       moved away from hand over theirs.
  * </ul>
@@ -54,6 +54,9 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** After this many reads, a silent site counts as one with new disks. */
+  private static final int MAX_READ_ATTEMPTS = 4;
 
   /** Twice the time that the manual allows between the backups of one restore. */
   private static final Duration MAX_BACKUP_SPREAD = Duration.ofDays(2);
@@ -78,20 +81,20 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
                     Optional.ofNullable(reader.get(restoredKey)).map(Longs::fromByteArray)))
         .thenCompose(
             stored ->
-                readCopies(stored)
+                readCopies(stored, 1)
                     .thenCompose(
                         copies ->
                             readBackups(stored)
                                 .thenAcceptAsync(
-                                    backups -> stageRecovery(stored, copies.values(), backups),
+                                    backups -> stageRecovery(stored, copies, backups),
                                     context.runtime().getControlLoop())))
         .thenCompose(_ -> store.awaitCommit())
         .thenApply(_ -> store);
   }
 
   private void stageRecovery(
-      StoredState stored, Collection<DirectoryDelta> copies, List<DirectoryDelta> backups) {
-    copies.forEach(this::adoptCopy);
+      StoredState stored, Map<String, DirectoryDelta> copies, List<DirectoryDelta> backups) {
+    copies.values().forEach(this::adoptCopy);
     adoptCopy(context.cache().getSnapshot().createDelta(store.getStaged().getRevision()));
     backups.stream()
         .filter(this::hasKnownNamespaces)
@@ -105,7 +108,8 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
     if (stored.isRestored()) {
       skipLostHistory(stored.backupMillis().orElseThrow());
       session.delete(MetadataTable.RESTORED.startKey().build());
-    } else if (backups.stream().anyMatch(backup -> backup.getRevision() > 0)) {
+    } else if (backups.stream().anyMatch(backup -> backup.getRevision() > 0)
+        || (context.isMultiSite() && stored.hasRestarted() && mayHaveLostRevisions(copies))) {
       // The lost sites can have used later versions. No former site has to hand anything over.
       skipLostHistory(/* backupMillis= */ Long.MAX_VALUE);
     }
@@ -138,7 +142,8 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
   }
 
   /** Completes with the copy of each site that has answered. */
-  private CompletableFuture<Map<String, DirectoryDelta>> readCopies(StoredState stored) {
+  private CompletableFuture<Map<String, DirectoryDelta>> readCopies(
+      StoredState stored, int attempt) {
     if (!context.isMultiSite() || !(stored.hasRestarted() || stored.isRestored())) {
       return CompletableFuture.completedFuture(Map.of());
     }
@@ -153,14 +158,18 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
               answers.forEach(copies::putAll);
               List<String> awaitedSites =
                   sites.stream().filter(site -> mayHaveOnlyCopy(site, copies)).toList();
-              if (stored.isRestored() || awaitedSites.isEmpty()) {
+              boolean awaitsMajority =
+                  attempt < MAX_READ_ATTEMPTS && hasMostVoters(site -> !copies.containsKey(site));
+              if (stored.isRestored() || (awaitedSites.isEmpty() && !awaitsMajority)) {
                 return CompletableFuture.completedFuture(copies);
               }
-              LOGGER.warn(
-                  "Waiting for the sites {}, which can have the only copy of changes to the namespaces. Start them, with empty data directories if their disks are lost",
-                  awaitedSites);
+              if (!awaitedSites.isEmpty()) {
+                LOGGER.warn(
+                    "Waiting for the sites {}, which can have the only copy of changes to the namespaces. Start them, with empty data directories if their disks are lost",
+                    awaitedSites);
+              }
               return Futures.awaitDelay(session.getLoop(), RETRY_INTERVAL)
-                  .thenCompose(_ -> readCopies(stored));
+                  .thenCompose(_ -> readCopies(stored, attempt + 1));
             },
             session.getLoop());
   }
@@ -196,13 +205,34 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
         && 2 * unprovenCount > voters.size();
   }
 
+  /** Returns whether the sites without a copy from before the restart can have committed alone. */
+  private boolean mayHaveLostRevisions(Map<String, DirectoryDelta> copies) {
+    return hasMostVoters(
+        site -> {
+          DirectoryDelta copy = copies.get(site);
+          return copy == null || copy.getFromNewIncarnation();
+        });
+  }
+
+  /** Returns whether the registered sites that match {@code sitePredicate} have most voters. */
+  private boolean hasMostVoters(Predicate<String> sitePredicate) {
+    List<NodeId> voters = context.topology().getGlobalVoters();
+    long matchCount =
+        voters.stream()
+            .map(NodeId::site)
+            .filter(site -> store.getStaged().getSite(site).getIncarnation() != 0)
+            .filter(sitePredicate)
+            .count();
+    return 2 * matchCount > voters.size();
+  }
+
   private void adoptCopy(DirectoryDelta copy) {
     if (copy.getRevision() > store.getStaged().getRevision()) {
       LOGGER.warn(
           "The global group has lost the revisions after {}; adopting a site's copy at revision {}",
           store.getStaged().getRevision(),
           copy.getRevision());
-      store.stageDelta(copy);
+      store.stageDelta(copy.toBuilder().clearFromNewIncarnation().build());
     }
   }
 

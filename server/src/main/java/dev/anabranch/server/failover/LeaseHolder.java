@@ -112,6 +112,10 @@ final class LeaseHolder {
         });
   }
 
+  boolean isNewIncarnation() {
+    return identity.getRenewalCount() == 0 && !isRegistered(identity);
+  }
+
   LeaseStatus getStatus() {
     long nowNanos = clock.getMonotonicNanos();
     long remainingNanos = siteDirectory.getRemainingLeaseNanos(ClockReading.readClock(clock));

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Registers and retires sites, and renews their versions, on the global leader. */
 final class SiteEditor {
@@ -61,11 +62,32 @@ final class SiteEditor {
     }
   }
 
+  /** See {@link RenewVersionsCommand}. */
+  void renewVersions(DirectoryChange change, RenewVersionsCommand command) {
+    replaceVersions(change, command);
+    if (command.getLogsLost()) {
+      change.getBase().listLiveNamespaces().stream()
+          .map(namespace -> change.getNamespace(namespace.getId()))
+          .filter(namespace -> hasUnmarkedWindow(namespace, command.getSite()))
+          .forEach(namespace -> markWindowsLost(change, namespace.getId(), command.getSite()));
+    }
+  }
+
+  private static boolean hasUnmarkedWindow(NamespaceRecord namespace, String site) {
+    return Stream.concat(
+            namespace.getFailoversList().stream(), Stream.of(namespace.getPendingFailover()))
+        .anyMatch(
+            attempt ->
+                attempt.getSourceSite().equals(site)
+                    && attempt.getKind() != FAILOVER_KIND_GRACEFUL
+                    && !attempt.getSourceLost());
+  }
+
   /**
    * Replaces every version that the site can have written under by the command's read revision. The
    * site stays active, so no lease has to expire. A version that is being revoked needs no renewal.
    */
-  void renewVersions(DirectoryChange change, RenewVersionsCommand command) {
+  private void replaceVersions(DirectoryChange change, RenewVersionsCommand command) {
     String site = command.getSite();
     SiteRecord record = change.getBase().getSite(site);
     if (record.getRenewalRevision() > command.getReadRevision()) {

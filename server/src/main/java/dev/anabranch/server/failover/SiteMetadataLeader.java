@@ -39,9 +39,11 @@ final class SiteMetadataLeader implements GroupLeader {
         DirectoryClient.STORE_AT_SITE, (leader, delta) -> leader.siteDirectory.storeDelta(delta));
     endpoint.register(
         DirectoryClient.READ_AT_SITE,
-        (_, known) ->
+        (leader, known) ->
             CompletableFuture.completedFuture(
-                context.cache().getSnapshot().createDelta(known.getRevision())));
+                context.cache().getSnapshot().createDelta(known.getRevision()).toBuilder()
+                    .setFromNewIncarnation(leader.leaseHolder.isNewIncarnation())
+                    .build()));
     endpoint.register(
         DirectoryClient.RELAY,
         (_, relayed) ->

@@ -15,8 +15,8 @@ import java.util.TreeSet;
  * source is not reported as a loss of the window.
  *
  * <p>Only the source can tell where its tail ends, and only while it has its disks. A site with new
- * ones accepts nothing before its directory marks those failovers as lost. Every other site learns
- * it from a report whose watermarks it has reached.
+ * ones, or a partition that is created again, accepts nothing before its directory marks those
+ * failovers as lost. Every other site learns it from a report whose watermarks it has reached.
  */
 record CompleteVersions(ReplicationSession session, OriginLogs logs, VersionFences fences) {
   /** Returns the source versions of those failovers. */

@@ -92,7 +92,8 @@ public final class PartitionReplication implements PeerBranches {
                     RestartGuard.readStoredRecord(reader)))
         .thenApply(
             stored -> {
-              RestartGuard guard = new RestartGuard(leader, context, stored.restart());
+              RestartGuard guard =
+                  new RestartGuard(leader, context, stored.restart(), !stored.logs().isEmpty());
               return new PartitionReplication(
                   new ReplicationSession(leader, context, guard), stored);
             });

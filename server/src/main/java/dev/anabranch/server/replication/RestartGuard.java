@@ -17,13 +17,16 @@ final class RestartGuard {
   private final LeaderSession leader;
   private final NamespaceDirectory directory;
   private final long restartId;
+  private final boolean hasLostLogs;
   private RestartRecord record;
 
-  RestartGuard(LeaderSession leader, ReplicationContext context, RestartRecord stored) {
+  RestartGuard(
+      LeaderSession leader, ReplicationContext context, RestartRecord stored, boolean hasLogs) {
     this.leader = leader;
     this.directory = context.directory();
     this.restartId = leader.getRestartId();
     this.record = stored.getRestartId() == restartId ? stored : RestartRecord.getDefaultInstance();
+    this.hasLostLogs = stored.getLogsLost() || (!hasLogs && !stored.hasRenewedRevision());
   }
 
   static RestartRecord readStoredRecord(KeyValueReader reader) {
@@ -58,8 +61,21 @@ final class RestartGuard {
         && record.getDeclaredVersion() == namespace.getDeclaredVersion();
   }
 
+  /** Returns whether the restart left no origin log, as in a partition that is created again. */
+  boolean hasLostLogs() {
+    return hasLostLogs;
+  }
+
+  /** Entries of other sites can arrive before the renewal, and before the next leader starts. */
+  void recordLostLogs() {
+    if (hasLostLogs && !record.getLogsLost()) {
+      storeRecord(record.toBuilder().setLogsLost(true));
+    }
+  }
+
   void recordDeclaration(long declaredVersion) {
-    storeRecord(RestartRecord.newBuilder().setDeclaredVersion(declaredVersion));
+    storeRecord(
+        RestartRecord.newBuilder().setDeclaredVersion(declaredVersion).setLogsLost(hasLostLogs));
   }
 
   void recordRenewal(long directoryRevision) {

@@ -20,7 +20,8 @@ import java.util.function.Consumer;
  *
  * <ol>
  *   <li>A linearizable read of the directory shows every version that the partition can have used.
- *   <li>The global group gives each namespace that is active at this site a later version.
+ *   <li>The global group gives each namespace that is active at this site a later version. If the
+ *       partition has lost its logs, the group also marks the site's lag windows as lost.
  *   <li>The partition is recovering for each namespace, until {@link Activator} or {@link
  *       StandbyRecovery} has caught it up.
  * </ol>
@@ -53,6 +54,7 @@ final class RestartRecovery {
 
   void startAttempt() {
     if (!guard.isRenewed()) {
+      guard.recordLostLogs();
       continueOrRetry(directoryClient.readDeclaration(CALL_TIMEOUT), this::handleDeclaration);
     }
   }
@@ -95,7 +97,8 @@ final class RestartRecovery {
             .filter(namespace -> namespace.getActiveSite().equals(site))
             .map(namespace -> session.context().authority().getAuthority(namespace.getId()))
             .toList();
-    if (authorities.isEmpty()) {
+    boolean reportsLoss = guard.hasLostLogs() && !namespaces.isEmpty();
+    if (authorities.isEmpty() && !reportsLoss) {
       finishRenewal(namespaces, directory);
       return;
     }
@@ -109,6 +112,7 @@ final class RestartRecovery {
             .setRenewVersions(
                 RenewVersionsCommand.newBuilder()
                     .setSite(site)
+                    .setLogsLost(reportsLoss)
                     .setReadRevision(directory.getRevision()));
     continueOrRetry(
         directoryClient.sendCommand(command, CALL_TIMEOUT),

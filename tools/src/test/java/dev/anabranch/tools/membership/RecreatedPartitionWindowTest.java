@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source site of a forced failover loses the only replica of a stranded tail. */
 final class RecreatedPartitionWindowTest {
@@ -51,9 +50,6 @@ final class RecreatedPartitionWindowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The directory does not learn that a partition was created again without its tail",
-      withExceptions = AssertionError.class)
   void windowIsReportedAsLostIfAPartitionIsCreatedAgain() {
     SimulatedNode node = east.getNodes().getLast();
     node.getMachine().killProcess();
@@ -63,7 +59,29 @@ final class RecreatedPartitionWindowTest {
     verifyLossIsReported();
   }
 
-  /** Preconditions throw VerifyException, which {@code @ExpectedToFail} does not accept. */
+  @Test
+  void windowIsReportedAsLostIfTheNewPartitionRestartsBeforeItReachesTheDirectory() {
+    SimulatedNode node = east.getNodes().getLast();
+    node.getMachine().killProcess();
+    node.getMachine().getDisk().wipe();
+    node.startAcceptingDataLoss();
+    scenario.runFor(WAIT_TIME);
+    east.killNodes();
+    east.startNodes();
+
+    verifyLossIsReported();
+  }
+
+  @Test
+  void windowIsNotReportedAsLostAfterARestartWithAllDisks() {
+    east.killNodes();
+    scenario.healFaults();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(WORKFLOW_IDS).allMatch(this::hasSignal);
+    assertThat(west.describeNamespace().getNamespace().getFailovers(0).getSourceLost()).isFalse();
+  }
+
   private void verifyLossIsReported() {
     scenario.runFor(WAIT_TIME);
     scenario.healFaults();

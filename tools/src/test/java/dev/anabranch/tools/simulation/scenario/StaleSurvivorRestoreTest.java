@@ -125,6 +125,64 @@ class StaleSurvivorRestoreTest {
     scenario.awaitReplication();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,true,0", "1,false,0", "3,true,0", "1,true,90"})
+  void twoEmptySitesRepeatNoVersion(int nodeCount, boolean isEastKilled, int westDelaySeconds) {
+    Scenario scenario = Scenario.start(OPTIONS.withNodesPerSite(nodeCount));
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite central = scenario.getSite("central");
+    SimulatedSite west = scenario.getSite("west");
+    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+    central.getClient().failOverGracefully();
+    scenario.runFor(SETTLING_TIME);
+    NetworkFault isolation = east.isolate();
+    if (isEastKilled) {
+      east.killNodes();
+    }
+    scenario.runFor(SETTLING_TIME);
+    west.getClient().failOverGracefully();
+    central.getClient().failOverGracefully();
+    long lostVersion = west.getClient().failOverGracefully().getTargetVersion();
+    for (SimulatedSite site : List.of(central, west)) {
+      site.killNodes();
+      site.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+      site.expectSecondFounding();
+    }
+    scenario.expectLossOfGlobalLog();
+    scenario.expectLossOfConfirmedHistory();
+
+    isolation.heal();
+    east.startNodes();
+    central.startNodes();
+    scenario.runFor(Duration.ofSeconds(westDelaySeconds));
+    west.startNodes();
+    scenario.runFor(SETTLING_TIME.multipliedBy(2));
+
+    assertThat(west.getClient().describeNamespace().getNamespace().getFailoverVersion())
+        .isGreaterThan(lostVersion);
+    signalAtActiveSite(scenario, Scenario.NAMESPACE, "shipment");
+    scenario.awaitReplication();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void restartWithAtMostOneEmptySiteSkipsNoVersions(boolean isWestEmpty) {
+    Scenario scenario = Scenario.start(OPTIONS.withNodesPerSite(1));
+    scenario.runFor(SETTLING_TIME);
+    scenario.getSites().forEach(SimulatedSite::killNodes);
+    SimulatedSite west = scenario.getSite("west");
+    if (isWestEmpty) {
+      west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+      west.expectSecondFounding();
+    }
+
+    scenario.healFaults();
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(west.getClient().describeNamespace().getNamespace().getFailoverVersionFloor())
+        .isZero();
+  }
+
   @Test
   void backupOfAnotherDeploymentIsIgnoredBySitesWithData() throws IOException {
     ScenarioOptions options = OPTIONS.withNodesPerSite(1);
