@@ -113,7 +113,8 @@ public final class Activities {
    * workflow task.
    */
   public static void salvageFailure(
-      Decision decision, PendingActivity activity, HistoryEvent failureEvent) {
+      Decision decision, PendingActivity activity, CompletedStep lostStep) {
+    HistoryEvent failureEvent = lostStep.getFailureEvent();
     TimeoutType timeoutType =
         failureEvent
             .getActivityTaskTimedOutEventAttributes()
@@ -129,7 +130,11 @@ public final class Activities {
     EventBuffer.addEvent(
         decision,
         event,
-        TransitionRecord.newBuilder().setFailedStep(createReceipt(activity).setSalvaged(true)));
+        TransitionRecord.newBuilder()
+            .setFailedStep(
+                createReceipt(activity)
+                    .setSalvaged(true)
+                    .setResultOriginId(CompletedInputs.getResultOriginId(lostStep))));
     WorkflowTaskScheduler.notifyWorkflow(decision);
   }
 

@@ -19,8 +19,8 @@ import java.util.List;
 /**
  * Keeps each re-injected update in a workflow task without other re-injected inputs. SDKs differ in
  * the order of one task's updates and signals, and its completion must hold the requests and
- * results of all its updates. An input stays pending until a worker has handled what precedes it,
- * or until the chain would close without it.
+ * results of all its updates. An input stays pending until a worker has handled the inputs and the
+ * salvaged outcomes that precede it, or until the chain would close without it.
  */
 public final class HeldInputs {
   private HeldInputs() {}
@@ -28,30 +28,49 @@ public final class HeldInputs {
   /** Call it before {@code record}, which re-injects an input, is applied. */
   public static void applyReinjection(RunState.Builder run, TransitionRecord record) {
     if (isSignalOrCancel(EventBuffer.getNewEvent(record))) {
-      run.setReinjectedEventBound(
-          record.hasBufferedEvent()
-              ? run.getWorkflowTask().getStartedEventId()
-              : run.getNextEventId());
+      run.setReinjectedEventBound(getEventBound(run, record));
+    } else if (!record.getInput().getChildMessageId().isEmpty()) {
+      applySalvage(run, record);
     }
   }
 
-  /** Returns whether the open run has a re-injected input that awaits a worker. */
-  public static boolean hasUnhandledInput(WorkflowState state) {
-    return hasUndecidedUpdate(state) || hasUnhandledEvent(state.getRun());
+  /** Call it before {@code record}, which has an outcome from a losing branch, is applied. */
+  public static void applySalvage(RunState.Builder run, TransitionRecord record) {
+    run.setSalvagedEventBound(getEventBound(run, record));
   }
 
-  /** Returns whether an input that stayed pending in {@code before} can follow in {@code after}. */
+  private static long getEventBound(RunState.Builder run, TransitionRecord record) {
+    return record.hasBufferedEvent()
+        ? run.getWorkflowTask().getStartedEventId()
+        : run.getNextEventId();
+  }
+
+  /** Returns false if an input that stayed pending in {@code before} stays so in {@code after}. */
   public static boolean releasesInputs(WorkflowState before, WorkflowState after) {
     return (hasUndecidedUpdate(before) && !hasUndecidedUpdate(after))
-        || (hasUnhandledEvent(before.getRun()) && !hasUnhandledEvent(after.getRun()));
+        || endsTask(before.getRun(), after.getRun());
+  }
+
+  private static boolean endsTask(RunState before, RunState after) {
+    return before.hasWorkflowTask()
+        && (!after.hasWorkflowTask()
+            || after.getPreviousStartedEventId() != before.getPreviousStartedEventId()
+            || !after.getRunId().equals(before.getRunId()));
   }
 
   /** Returns whether {@code input} stays pending while the chain is not closing. */
   public static boolean awaitsWorker(WorkflowState state, WorkflowInput input) {
-    HistoryEvent event = input.getEvent();
-    return Updates.findRequest(event) != null
-        ? hasUnhandledInput(state)
-        : isSignalOrCancel(event) && hasUndecidedUpdate(state);
+    RunState run = state.getRun();
+    boolean isUpdate = Updates.findRequest(input.getEvent()) != null;
+    return ((isUpdate || isSignalOrCancel(input.getEvent())) && hasUndecidedUpdate(state))
+        || (isUpdate && hasUnhandledEvent(run, run.getReinjectedEventBound()))
+        || (isUpdateOrCancel(input) && hasUnhandledEvent(run, run.getSalvagedEventBound()));
+  }
+
+  /** A signal does not wait for outcomes, so that it reaches the history without a worker. */
+  static boolean isUpdateOrCancel(WorkflowInput input) {
+    return input.getEvent().hasWorkflowExecutionCancelRequestedEventAttributes()
+        || Updates.findRequest(input.getEvent()) != null;
   }
 
   private static boolean hasUndecidedUpdate(WorkflowState state) {
@@ -59,10 +78,10 @@ public final class HeldInputs {
   }
 
   /** A run in its start delay has no task, and only the update that follows would end the delay. */
-  private static boolean hasUnhandledEvent(RunState run) {
+  static boolean hasUnhandledEvent(RunState run, long eventBound) {
     return run.hasWorkflowTask()
-        && run.getReinjectedEventBound() != 0
-        && run.getPreviousStartedEventId() <= run.getReinjectedEventBound();
+        && eventBound != 0
+        && run.getPreviousStartedEventId() <= eventBound;
   }
 
   /**

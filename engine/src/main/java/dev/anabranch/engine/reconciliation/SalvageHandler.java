@@ -37,8 +37,7 @@ public final class SalvageHandler {
   private static final long MAX_POSTPONEMENT_MILLIS = 30_000;
 
   private static final Comparator<CompletedStep> OUTCOME_ORDER =
-      Comparator.comparingLong(CompletedStep::getFailoverVersion)
-          .thenComparingLong(CompletedStep::getOriginSequence);
+      Comparator.comparing(SalvageHandler::getOutcomeId, TransitionIds.ORDER);
 
   private record Match(PendingActivity activity, CompletedStep step) {}
 
@@ -89,15 +88,18 @@ public final class SalvageHandler {
     }
   }
 
+  /** Like an input, an outcome that is salvaged and lost again keeps its original position. */
+  static TransitionId getOutcomeId(CompletedStep step) {
+    TransitionId originId = CompletedInputs.getResultOriginId(step);
+    return TransitionIds.isNone(originId)
+        ? TransitionIds.createId(step.getFailoverVersion(), step.getOriginSequence())
+        : originId;
+  }
+
   private static void salvageOrWait(
       Decision decision, Match match, @Nullable TransitionId minPendingOriginId) {
-    TransitionId outcomeId =
-        TransitionId.newBuilder()
-            .setFailoverVersion(match.step().getFailoverVersion())
-            .setOriginSequence(match.step().getOriginSequence())
-            .build();
     if (minPendingOriginId == null
-        || !TransitionIds.isAfter(outcomeId, minPendingOriginId)
+        || !TransitionIds.isAfter(getOutcomeId(match.step()), minPendingOriginId)
         || StandaloneActivityHandler.isStandalone(decision.getRun())
         || hasOwnAttempt(match.activity(), match.step())
         || !tryKeepPending(decision, match.activity())) {
@@ -162,6 +164,16 @@ public final class SalvageHandler {
         .findFirst();
   }
 
+  /**
+   * Returns whether {@code step} replaces {@code known}, another branch's outcome of the same step.
+   * A result counts before a failure, because the step has had its effect. Of two failures the
+   * later one counts, because only it can end an attempt that started between them.
+   */
+  public static boolean supersedesStep(CompletedStep step, CompletedStep known) {
+    return known.hasFailureEvent()
+        && (!step.hasFailureEvent() || step.getFailoverVersion() > known.getFailoverVersion());
+  }
+
   private static boolean followsLosingBranch(Decision decision) {
     return decision.getRun().getLastSalvageVersion() == decision.getFailoverVersion();
   }
@@ -210,7 +222,7 @@ public final class SalvageHandler {
                     : step.getCompletion().getIdentity())
             .build();
     if (step.hasFailureEvent()) {
-      Activities.salvageFailure(decision, salvaged, step.getFailureEvent());
+      Activities.salvageFailure(decision, salvaged, step);
     } else {
       Activities.completeActivity(decision, salvaged, step.getCompletion(), step);
     }

@@ -172,8 +172,12 @@ public final class TransitionApplier {
         record.getInput().hasOriginId()
             && !record.hasUndeliveredEvent()
             && Runs.isOpen(state.getRunOrBuilder());
-    if (record.getStep().getSalvaged() || record.getFailedStep().getSalvaged() || isReinjected) {
+    boolean isSalvaged = record.getStep().getSalvaged() || record.getFailedStep().getSalvaged();
+    if (isSalvaged || isReinjected) {
       getRunBuilder().setLastSalvageVersion(state.getTipId().getFailoverVersion());
+    }
+    if (isSalvaged) {
+      HeldInputs.applySalvage(getRunBuilder(), record);
     }
     if (isReinjected) {
       HeldInputs.applyReinjection(getRunBuilder(), record);

@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.reconciliation.LostStepWait;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.MessageElements;
@@ -10,6 +11,7 @@ import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.Collection;
@@ -43,6 +45,7 @@ public final class WorkflowEntry {
   private long salvageableBytes;
   private long bytesSinceHead;
   private @Nullable CompletableFuture<Void> lastCommit;
+  private @Nullable LostStepWait lostStepWait;
   private int pinCount;
   private boolean isUnsealed;
   private boolean isBusy;
@@ -174,6 +177,16 @@ public final class WorkflowEntry {
   /** Returns whether a losing branch holds the result of an activity that is pending. */
   public boolean hasSalvageableActivity() {
     return hasSalvageableSteps() && SalvageHandler.hasSalvageableActivity(state, salvageableSteps);
+  }
+
+  /** Returns whether {@code input} stays pending in {@code current}. See {@link LostStepWait}. */
+  public boolean awaitsLostStep(WorkflowState current, WorkflowInput input) {
+    LostStepWait wait = LostStepWait.findWait(current, input, getSalvageableSteps(), lostStepWait);
+    if (wait == null) {
+      return false;
+    }
+    lostStepWait = wait;
+    return wait.isPending(current.getRun());
   }
 
   Map<Long, CompletedStep> getSalvageableStepsByKey() {

@@ -88,6 +88,13 @@ public final class WorkflowTransaction {
     }
   }
 
+  /** Salvages the outcomes that preceded {@code originId}, that of the first pending input. */
+  public void salvageStepsBefore(TransitionId originId) {
+    if (entry.hasSalvageableSteps()) {
+      SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey(), originId);
+    }
+  }
+
   /** Salvages also the results that wait for an input. For a handler that can end activities. */
   public void salvageWaitingSteps() {
     if (entry.hasSalvageableSteps()) {

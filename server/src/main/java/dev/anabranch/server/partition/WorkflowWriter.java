@@ -193,9 +193,8 @@ public final class WorkflowWriter {
     }
     long stepKey = step.getReceipt().getStepKey();
     CompletedStep known = entry.getSalvageableStepsByKey().get(stepKey);
-    if (known != null && known.hasFailureEvent() != step.hasFailureEvent()) {
-      // Of two losing branches, the one with the result counts: the step has had its effect.
-      if (step.hasFailureEvent()) {
+    if (known != null) {
+      if (!SalvageHandler.supersedesStep(step, known)) {
         return;
       }
       removeSalvageableStep(entry, known);

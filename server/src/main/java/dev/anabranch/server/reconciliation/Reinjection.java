@@ -33,7 +33,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,6 @@ final class Reinjection {
   private final WorkflowKey key;
   private final EndAction endAction;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
-  private BiPredicate<WorkflowState, WorkflowInput> staysPending = HeldInputs::awaitsWorker;
   private boolean precedesClose;
   private boolean wasScanned;
   private boolean hasDeliveredInput;
@@ -59,6 +57,7 @@ final class Reinjection {
   private @Nullable RunHistory history;
   private @Nullable WorkflowInput cursor;
   private boolean hasRemainingRows;
+  private @Nullable WorkflowInput firstRemainingInput;
   private boolean requiresHistory;
 
   /** A switch that loses this transition adds rows that the pages read so far lack. */
@@ -110,7 +109,6 @@ final class Reinjection {
             snapshot.key(),
             snapshot.state().getTipId(),
             (_, _, _) -> CompletableFuture.allOf());
-    reinjection.staysPending = HeldInputs::followsRefusedClose;
     reinjection.precedesClose = true;
     reinjection.processNextPage(completedFuture(null));
     return reinjection.result;
@@ -199,7 +197,6 @@ final class Reinjection {
             .anyMatch(input -> HeldInputs.terminatesRun(entry.getState(), input))) {
       // A termination must not wait for a worker, so neither can the inputs before it.
       hasFoundTermination = true;
-      staysPending = (_, _) -> false;
       if (hasRemainingRows) {
         return restartPass(entry);
       }
@@ -208,15 +205,19 @@ final class Reinjection {
       advanceMinPendingOrigin(entry, page, absentInputs);
     }
     // After one row is skipped, re-injecting a later one would change the order.
-    hasRemainingRows |=
-        !absentInputs.isEmpty()
-            && (entry.isQuarantined()
-                || !store.getWriteGate().isWritable(key.namespaceId())
-                || staysPending.test(entry.getState(), absentInputs.getFirst()));
+    if (!hasRemainingRows && !absentInputs.isEmpty()) {
+      firstRemainingInput = absentInputs.getFirst();
+      hasRemainingRows =
+          entry.isQuarantined()
+              || !store.getWriteGate().isWritable(key.namespaceId())
+              || staysPending(entry, entry.getState(), absentInputs.getFirst());
+    }
     CompletableFuture<Boolean> decision = completedFuture(false);
     if (!absentInputs.isEmpty() && !hasRemainingRows) {
       decision =
-          store.getPipeline().decide(entry, lookup, update -> reinjectInputs(update, absentInputs));
+          store
+              .getPipeline()
+              .decide(entry, lookup, update -> reinjectInputs(entry, update, absentInputs));
       // A switch that loses only these copies also writes their rows again.
       knownTipId = entry.getTree().getWinningTipId();
       List<WorkflowInput> remainingInputs = deletePresentRows(entry, lookup, absentInputs);
@@ -225,7 +226,10 @@ final class Reinjection {
         return decision.thenApply(this::prepareRepetition);
       }
     }
-    boolean isHeld = hasRemainingRows && HeldInputs.hasUnhandledInput(entry.getState());
+    boolean isHeld =
+        hasRemainingRows
+            && firstRemainingInput != null
+            && staysPending(entry, entry.getState(), firstRemainingInput);
     if (page.isLast()
         || (wasScanned && isHeld)
         || (precedesClose && (hasDeliveredInput || hasRemainingRows))) {
@@ -271,13 +275,22 @@ final class Reinjection {
     return absentInputs;
   }
 
+  private boolean staysPending(WorkflowEntry entry, WorkflowState state, WorkflowInput input) {
+    if (precedesClose) {
+      return HeldInputs.followsRefusedClose(state, input);
+    }
+    return !hasFoundTermination
+        && (entry.awaitsLostStep(state, input) || HeldInputs.awaitsWorker(state, input));
+  }
+
   private boolean prepareRepetition(boolean requiresHistory) {
     this.requiresHistory = requiresHistory;
     return true;
   }
 
   /** Returns whether it stopped at an input that needs the current run's events. */
-  private boolean reinjectInputs(WorkflowTransaction update, List<WorkflowInput> inputs) {
+  private boolean reinjectInputs(
+      WorkflowEntry entry, WorkflowTransaction update, List<WorkflowInput> inputs) {
     Decision decision = update.getDecision();
     Set<String> reinjectedIds = new HashSet<>();
     for (WorkflowInput input : inputs) {
@@ -294,7 +307,8 @@ final class Reinjection {
         events = history.events();
         ReinjectionHandler.reopenForEarlierUpdates(decision, input, events);
       }
-      if (staysPending.test(decision.getState(), input)) {
+      update.salvageStepsBefore(input.getReceipt().getOriginId());
+      if (staysPending(entry, decision.getState(), input)) {
         return false;
       }
       InputDisposition disposition =

@@ -1,8 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,42 +8,22 @@ import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
-import dev.anabranch.tools.simulation.worker.Commands;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
-import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
-import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the winner does while inputs of a losing branch wait for an update, or for their tail. */
-class HeldInputScenarioTest extends PaymentFixture {
-  private static final EventType UPDATE = EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
-  private static final EventType SIGNAL = EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
-  private static final EventType RESULT = EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
-  private static final Command CHARGE = createCharge(1, TextPayloads.encodeText("x"));
-
-  @BeforeEach
-  void startWorkflow() {
-    startReplicated(AWAIT_RELEASE);
-    completeTask(east, pollWorkflowTask(east));
-    scenario.awaitReplication();
-    east.holdReplication();
-  }
-
+class HeldInputScenarioTest extends HeldInputFixture {
   @Test
   void stepOfAnUpdateWaitsForTheRestOfTheTail() {
     runUpdate(CHARGE);
@@ -263,9 +240,6 @@ class HeldInputScenarioTest extends PaymentFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A re-injected update shares the task of the salvaged result before it",
-      withExceptions = AssertionError.class)
   void updateFollowsTheTaskOfTheResultBeforeIt() {
     scenario.healFaults();
     scheduleCharges(east, "x");
@@ -283,9 +257,6 @@ class HeldInputScenarioTest extends PaymentFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A re-injected update does not wait for steps that the winner has yet to schedule",
-      withExceptions = AssertionError.class)
   void updateFollowsTheResultsOfSequentialSteps() {
     Command secondCharge = createCharge(2, TextPayloads.encodeText("y"));
     scheduleCharges(east, "x");
@@ -298,6 +269,8 @@ class HeldInputScenarioTest extends PaymentFixture {
 
     completeTask(central, pollWorkflowTask(central), CHARGE);
     completeTask(central, pollWorkflowTask(central), secondCharge);
+    completeTask(central, pollWorkflowTask(central));
+    completeTask(central, pollWorkflowTask(central));
     finishScenario();
 
     assertThat(listInputsAndResults(central)).endsWith(RESULT, RESULT, UPDATE);
@@ -359,65 +332,5 @@ class HeldInputScenarioTest extends PaymentFixture {
                     .build());
 
     assertThat(response.getOutcome().hasSuccess()).isTrue();
-  }
-
-  /** Sends an update to east, and accepts it in a task with {@code commands}. */
-  private UpdateRef runUpdate(Command... commands) {
-    var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "ship").toBuilder();
-    request
-        .getWaitPolicyBuilder()
-        .setLifecycleStage(
-            UpdateWorkflowExecutionLifecycleStage
-                .UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED);
-    var update =
-        east.getClient()
-            .getChannel()
-            .call(
-                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
-                request.build(),
-                Duration.ofSeconds(10));
-    scenario.runFor(Duration.ofMillis(100));
-    completeTask(east, pollWorkflowTask(east), commands);
-    scenario.waitUntil("the acceptance", update::isDone);
-    return update.join().getUpdateRef();
-  }
-
-  private void forkAtCentral() {
-    central.getClient().failOverByForce();
-    sendSignal(central, "fork");
-    completeTask(central, pollWorkflowTask(central));
-  }
-
-  private void forkAndHeal() {
-    forkAtCentral();
-    scenario.healFaults();
-    scenario.awaitReplication();
-    scenario.runFor(Duration.ofSeconds(5));
-  }
-
-  private static void completeTask(
-      SimulatedSite site, PollWorkflowTaskQueueResponse task, Command... commands) {
-    site.getClient()
-        .callOnce(
-            WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
-            createTaskCompletion(task, commands));
-  }
-
-  /** Accepts and completes each update of {@code task}. */
-  private static RespondWorkflowTaskCompletedRequest createTaskCompletion(
-      PollWorkflowTaskQueueResponse task, Command... commands) {
-    var completion =
-        RespondWorkflowTaskCompletedRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setTaskToken(task.getTaskToken());
-    task.getMessagesList().forEach(message -> Commands.addUpdateReply(message, completion));
-    return completion.addAllCommands(List.of(commands)).build();
-  }
-
-  private static List<EventType> listInputsAndResults(SimulatedSite site) {
-    return site.getClient().getHistory(WORKFLOW_ID, "").stream()
-        .map(HistoryEvent::getEventType)
-        .filter(List.of(UPDATE, SIGNAL, RESULT)::contains)
-        .toList();
   }
 }

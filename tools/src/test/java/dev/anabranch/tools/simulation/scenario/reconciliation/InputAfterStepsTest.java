@@ -1,0 +1,153 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.temporal.api.enums.v1.CommandType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A re-injected input follows the lost outcomes that preceded it, if the winner reaches them. */
+class InputAfterStepsTest extends HeldInputFixture {
+  private static final Command SECOND_CHARGE = createCharge(2, TextPayloads.encodeText("y"));
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void inputFollowsTheTaskOfTheLastResult(boolean isUpdate, boolean isFirstTaskReplicated) {
+    sendSignal(east, "invoice");
+    if (isFirstTaskReplicated) {
+      replicateHistory();
+    }
+    runTwoCharges();
+    if (isUpdate) {
+      runUpdate();
+    } else {
+      east.getClient().call(WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(), scenario.getRequests().createCancel(WORKFLOW_ID));
+    }
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    deliverTails();
+
+    takeBothStepsBeforeInput(central);
+
+    finishScenario();
+  }
+
+  @Test
+  void updateWaitsForStepsThatASecondBranchHasSalvagedAndLost() {
+    sendSignal(east, "invoice");
+    runTwoCharges();
+    runUpdate();
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    deliverTails();
+    central.holdReplication();
+    takeBothStepsBeforeInput(central);
+    completeTask(central, pollWorkflowTask(central));
+    west.getClient().failOverByForce();
+    sendSignal(west, "fork");
+    deliverTails();
+    central.getClient().failOverGracefully();
+
+    takeBothStepsBeforeInput(central);
+
+    finishScenario();
+  }
+
+  @Test
+  void updateWaitsForOneTaskIfABusyWinnerTakesAnotherPath() {
+    sendSignal(east, "invoice");
+    runTwoCharges();
+    runUpdate();
+    forkAndHeal();
+    PollWorkflowTaskQueueResponse task = pollWorkflowTask(central);
+    sendSignal(central, "live");
+
+    completeTask(central, task);
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(pollWorkflowTask(central).getMessagesList()).hasSize(1);
+  }
+
+  @Test
+  void signalsAndResultsOfParallelStepsKeepTheirOrder() {
+    scheduleCharges(east, "x", "y");
+    replicateHistory();
+    runUpdate();
+    for (int index = 0; index < 2; index++) {
+      sendSignal(east, "note");
+      completeCharge(east, startCharge(east));
+    }
+    sendSignal(east, "note");
+    forkAndHeal();
+
+    while (listInputOutcomes(central).contains(InputOutcome.INPUT_OUTCOME_PENDING)) {
+      completeTask(central, pollWorkflowTask(central));
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(listInputsAndResults(central))
+        .endsWith(UPDATE, SIGNAL, RESULT, SIGNAL, RESULT, SIGNAL);
+    finishScenario();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A re-injected update does not wait for a timer that fired before it",
+      withExceptions = AssertionError.class)
+  void updateWaitsForAStepBehindATimer() {
+    Command.Builder timer = Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER);
+    timer.getStartTimerCommandAttributesBuilder().setTimerId("1").getStartToFireTimeoutBuilder().setSeconds(3);
+    sendSignal(east, "invoice");
+    completeTask(east, pollWorkflowTask(east), timer.build());
+    scenario.runFor(Duration.ofSeconds(3));
+    runTwoCharges();
+    runUpdate();
+    forkAndHeal();
+
+    completeTask(central, pollWorkflowTask(central), timer.build());
+    scenario.runFor(Duration.ofSeconds(4));
+
+    takeBothStepsBeforeInput(central);
+  }
+
+  private void runTwoCharges() {
+    for (Command charge : List.of(CHARGE, SECOND_CHARGE)) {
+      completeTask(east, pollWorkflowTask(east), charge);
+      completeCharge(east, startCharge(east));
+    }
+    completeTask(east, pollWorkflowTask(east));
+  }
+
+  private void takeBothStepsBeforeInput(SimulatedSite site) {
+    for (Command charge : List.of(CHARGE, SECOND_CHARGE)) {
+      completeTask(site, pollWorkflowTask(site), charge);
+      scenario.runFor(Duration.ofSeconds(1));
+      assertThat(listInputOutcomes(site)).contains(InputOutcome.INPUT_OUTCOME_PENDING);
+    }
+    assertThat(getStepResults(site)).containsExactly("x@east", "y@east");
+    completeTask(site, pollWorkflowTask(site));
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(listInputOutcomes(site)).containsOnly(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  private void replicateHistory() {
+    deliverTails();
+    east.holdReplication();
+  }
+
+  private void deliverTails() {
+    scenario.healFaults();
+    scenario.awaitReplication();
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+}
