@@ -18,6 +18,6 @@ sends to a later chain on purpose counts as the retry. The counter of dropped in
 update (found by an independent tester, a model). The retry must have been first accepted under a later version:
 `RepeatedUpdateTest.reinjectedUpdateIsNoRetryOfAnEqualUpdateOfTheNextChain`.
 
-**Open:** If a failback makes the first attempt win and the retry lose, the retry is reported as dropped although the update has taken effect (a model saw it in a load with
-the checker). Counting earlier versions too would take an equal update of an earlier chain for the first attempt, and hide a real drop. Not tried.
-`RetriedUpdateReportTest.lostRetryIsAcceptedIfTheFirstAttemptWinsAfterAFailback` is an expected failure.
+**Also fixed:** If a failback made the first attempt win and the retry lose, the retry was reported as dropped (a model saw it in a load with the checker).
+An acceptance under an earlier version now counts too, unless the retry's own branch has it: that is an equal update of an earlier chain.
+`RetriedUpdateReportTest.lostRetryIsAcceptedIfTheFirstAttemptWinsAfterAFailback` shows it.

@@ -11,7 +11,8 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an update or cancellation that followed a lost step pending during the workflow task that can schedule it.
+ * Keeps an update or cancellation that followed a lost step pending during the workflow task that
+ * can schedule it.
  *
  * <p>If that task leads to a salvage, {@link HeldInputs} continues the wait. Otherwise the winner
  * has taken another path, and the input follows. An outcome waits only for earlier inputs, and an

@@ -8,6 +8,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.Orphans;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
@@ -66,9 +67,15 @@ public final class ReinjectionHandler {
   /**
    * Returns whether {@code occurrence}, the last on the winning branch, accounts for {@code input}.
    * The retry of a cancel that found its run closed does not replace an attempt that had an effect.
+   * Nor does a dropped attempt replace its retry, which can have reached another chain.
    */
   public static boolean isAccountedFor(WorkflowInput input, @Nullable InputOccurrence occurrence) {
     if (occurrence == null) {
+      return false;
+    }
+    if (occurrence.hasRefusedOriginId()
+        && TransitionIds.isAfter(
+            input.getReceipt().getOriginId(), occurrence.getRefusedOriginId())) {
       return false;
     }
     boolean foundClosedRun =

@@ -2,8 +2,10 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -39,6 +41,11 @@ public final class InputLookup {
             .setDisposition(input.getReceipt().getDisposition())
             .setReinjected(isCopy)
             .setUniqueInVersion(isUnique);
+    if (isCopy
+        && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
+        && InputIds.isCancel(input.getReceipt().getInputId())) {
+      occurrence.setRefusedOriginId(input.getReceipt().getOriginId());
+    }
     if (input.getReceipt().hasStart() && !isReset) {
       String inputId = input.getReceipt().getInputId();
       occurrence.setRunId(

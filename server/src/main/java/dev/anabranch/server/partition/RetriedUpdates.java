@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.update.Updates;
@@ -12,6 +13,8 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.update.v1.Request;
+import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,8 @@ public final class RetriedUpdates {
 
   /**
    * Returns whether {@code winner} has accepted an update with the ID, name and arguments of {@code
-   * input}, in any chain, under a later failover version than the one that first accepted it.
+   * input}, in any chain, under a later failover version than the one that first accepted it, or
+   * under an earlier one on a branch that the accepting site lacked.
    */
   public static boolean hasAcceptedRetry(WorkflowRows rows, Branch winner, WorkflowInput input) {
     InputReceipt receipt = input.getReceipt();
@@ -46,13 +50,21 @@ public final class RetriedUpdates {
       return false;
     }
     String updateId = inputId.substring(inputId.indexOf('/', InputIds.UPDATE_PREFIX.length()) + 1);
+    HistoryTree tree = rows.readTree();
     for (String prefix : rows.listInputIdPrefixes(InputIds.UPDATE_PREFIX)) {
-      InputOccurrence last =
-          InputLookup.selectOccurrence(rows.readInputOccurrences(prefix + updateId), winner);
+      List<InputOccurrence> occurrences = rows.readInputOccurrences(prefix + updateId);
+      InputOccurrence last = InputLookup.selectOccurrence(occurrences, winner);
+      // An equal update that precedes the input on its own branch was meant for an earlier chain.
+      boolean isConcurrent =
+          tree.contains(originId)
+              && InputLookup.selectOccurrence(occurrences, tree.getBranch(originId)) == null;
+      LongPredicate isOtherAttempt =
+          version ->
+              version > originId.getFailoverVersion()
+                  || (isConcurrent && version < originId.getFailoverVersion());
       if (last != null
           && last.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED
-          && last.getTransitionId().getFailoverVersion() > originId.getFailoverVersion()
-          && isRetry(rows, last, updateId, originId, request)) {
+          && isRetry(rows, last, updateId, isOtherAttempt, request)) {
         return true;
       }
     }
@@ -64,17 +76,15 @@ public final class RetriedUpdates {
       WorkflowRows rows,
       InputOccurrence occurrence,
       String updateId,
-      TransitionId originId,
+      LongPredicate isOtherAttempt,
       @Nullable Request expected) {
     Transition transition = rows.findTransition(occurrence.getTransitionId());
     if (transition == null) {
-      return !occurrence.getReinjected();
+      return !occurrence.getReinjected()
+          && isOtherAttempt.test(occurrence.getTransitionId().getFailoverVersion());
     }
     return Transitions.getInputs(transition).stream()
-        .filter(
-            input ->
-                input.getReceipt().getOriginId().getFailoverVersion()
-                    > originId.getFailoverVersion())
+        .filter(input -> isOtherAttempt.test(input.getReceipt().getOriginId().getFailoverVersion()))
         .map(input -> Updates.findRequest(input.getEvent()))
         .anyMatch(
             request ->

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
@@ -55,7 +56,38 @@ final class UpdateHandlers {
               UpdateHandler.admitUpdate(decision, request);
               return StartResult.fromRun(decision.getRun(), /* started= */ false);
             })
-        .thenCompose(admission -> awaitStage(call, request, admission));
+        .thenCompose(admission -> awaitStage(call, request, admission))
+        .exceptionallyCompose(failure -> findUpdateOfLostRun(call, request, failure));
+  }
+
+  /** The first attempt of a request that names a rolled-back run can have moved to another run. */
+  private static CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfLostRun(
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
+    String runId =
+        request.getWorkflowExecution().getRunId().isEmpty()
+            ? request.getFirstExecutionRunId()
+            : request.getWorkflowExecution().getRunId();
+    if (runId.isEmpty() || ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND) {
+      return failedFuture(failure);
+    }
+    UpdateRef reference =
+        UpdateRef.newBuilder()
+            .setWorkflowExecution(request.getWorkflowExecution().toBuilder().setRunId(runId))
+            .setUpdateId(getUpdateId(request))
+            .build();
+    UpdateWaiter waiter =
+        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
+    return call.getPartition()
+        .readRun(call.getKey(), runId)
+        .thenCompose(
+            run ->
+                RollbackTermination.LOST_START.matchesEvent(run.getCloseEvent())
+                    ? findReinjectedUpdate(call, waiter, reference, failure)
+                    : failedFuture(failure))
+        .exceptionallyCompose(
+            error ->
+                failedFuture(
+                    ApiException.fromFailure(error).getCode() == Code.NOT_FOUND ? failure : error));
   }
 
   static CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(

@@ -1,13 +1,12 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.temporal.api.enums.v1.CommandType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A re-injected input follows the lost outcomes that preceded it, if the winner reaches them. */
 class InputAfterStepsTest extends HeldInputFixture {
@@ -31,7 +31,10 @@ class InputAfterStepsTest extends HeldInputFixture {
     if (isUpdate) {
       runUpdate();
     } else {
-      east.getClient().call(WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(), scenario.getRequests().createCancel(WORKFLOW_ID));
+      east.getClient()
+          .call(
+              WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+              scenario.getRequests().createCancel(WORKFLOW_ID));
     }
     central.getClient().failOverByForce();
     sendSignal(central, "fork");
@@ -105,8 +108,13 @@ class InputAfterStepsTest extends HeldInputFixture {
       value = "A re-injected update does not wait for a timer that fired before it",
       withExceptions = AssertionError.class)
   void updateWaitsForAStepBehindATimer() {
-    Command.Builder timer = Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER);
-    timer.getStartTimerCommandAttributesBuilder().setTimerId("1").getStartToFireTimeoutBuilder().setSeconds(3);
+    Command.Builder timer =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER);
+    timer
+        .getStartTimerCommandAttributesBuilder()
+        .setTimerId("1")
+        .getStartToFireTimeoutBuilder()
+        .setSeconds(3);
     sendSignal(east, "invoice");
     completeTask(east, pollWorkflowTask(east), timer.build());
     scenario.runFor(Duration.ofSeconds(3));

@@ -2,13 +2,21 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps and retried requests that several losing branches contain. */
 class RepeatedForkTest extends HeldInputFixture {
@@ -31,6 +39,83 @@ class RepeatedForkTest extends HeldInputFixture {
     finishScenario();
 
     assertThat(getEvents(west, EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A token of a losing branch gets NOT_FOUND although its result is salvaged",
+      withExceptions = ApiException.class)
+  void retryOfASalvagedResultIsAcknowledged() {
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    completeCharge(east, charge);
+    forkAndHeal();
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+
+    reportResult(charge, "x@east");
+
+    assertThat(catchApiException(() -> reportResult(charge, "x@west")).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+    assertThat(getStepResults(central)).containsExactly("x@east");
+    finishScenario();
+  }
+
+  @Test
+  void lostRetryOfACancelReachesItsChainAlthoughTheFirstAttemptIsDropped() {
+    var cancel = scenario.getRequests().createCancel(WORKFLOW_ID);
+    east.getClient().call(WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(), cancel);
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    String runId = central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(2));
+    central.holdReplication();
+    central.getClient().call(WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(), cancel);
+    west.getClient().failOverByForce();
+    sendSignal(west, "fork");
+
+    finishScenario();
+
+    assertThat(getCurrentRunId(west)).isEqualTo(runId);
+    assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED))
+        .hasSize(1);
+    assertThat(getStatus(west).getDroppedInputCount()).isZero();
+  }
+
+  @Test
+  void retryOfAnUpdateThatNamesALostRunGetsTheResultOfItsCopy() {
+    var start = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    UpdateRef reference = runUpdate();
+    forkAtCentral();
+    completeWorkflow(central, WORKFLOW_ID);
+    central.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(10));
+    completeTask(central, pollWorkflowTask(central));
+    var retry = scenario.getRequests().createUpdate(WORKFLOW_ID, "ship").toBuilder();
+    retry.setWorkflowExecution(reference.getWorkflowExecution());
+    retry.getRequestBuilder().getMetaBuilder().setUpdateId(reference.getUpdateId());
+
+    var response =
+        central
+            .getClient()
+            .callOnce(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), retry.build());
+
+    assertThat(response.getOutcome().hasSuccess()).isTrue();
+    assertThat(getEvents(central, UPDATE)).hasSize(1);
+  }
+
+  private void reportResult(PollActivityTaskQueueResponse task, String result) {
+    central
+        .getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
+            RespondActivityTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(task.getTaskToken())
+                .setResult(TextPayloads.encodeText(result))
+                .build());
   }
 
   private static void declineCharge(SimulatedSite site, PollActivityTaskQueueResponse task) {

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stranded update is not reported as dropped if its retry has reached another chain. */
 class RetriedUpdateReportTest extends ThreeSiteFixture {
@@ -59,9 +58,6 @@ class RetriedUpdateReportTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only an attempt under a later version accounts for a lost one",
-      withExceptions = AssertionError.class)
   void lostRetryIsAcceptedIfTheFirstAttemptWinsAfterAFailback() {
     central.holdReplication();
     String firstRunId = getCurrentRunId(east);
