@@ -9,4 +9,6 @@
 - **Rejected.** Refusing it on loopback too. Many nodes on one machine run well in 256 to 512 MiB with small payloads. They log a warning.
 - **Test.** `MemoryBudgetScenarioTest.smallHeapLoadsOneLargeWorkflowAtATime` and `StartupChecksTest.aListenerBeyondLoopbackNeedsAHeapOfOneGibibyte`. The mix of eight kinds of call was not run again.
 - **Cost.** With a heap of 1 GiB, one large workflow loads at a time instead of three.
-- **Still open.** Large calls can exhaust a smaller heap of a node on loopback.
+- **Still open.** Large calls can exhaust a smaller heap of a node on loopback. With 128 MiB, eight workflows that grew to 18 MB at once killed `anabranch dev`.
+  With 256 MiB it survived that, but the mix of `LargeCallsIT` killed one of three nodes. So a lower minimum for loopback is no fix, and the full minimum would stop
+  existing local clusters with small heaps. `StartupChecksTest.aNodeOnLoopbackRefusesAnInsufficientHeap` is expected to fail.

@@ -53,11 +53,18 @@ The latency followed the other jobs: it was under 90 ms once they had ended.
 
 It is not a hang. In 27 workflows of `fanout` with autoscaling pollers, 63 of 173 workflow tasks failed, at most 3 per workflow, and all because over 100 events arrived during the task.
 That is the limit on buffered events (`WorkflowTaskTest.failsTheTaskWhenTheBufferIsFull`). Each failure delivers those events, and every workflow completed.
+Temporal's server 1.31.0 has the same limit: at both servers, a task survived 100 signals, and the 101st failed it with `FORCE_CLOSE_COMMAND`.
+
+## U2 under faults
+
+`examples/go/bench -rate 60 -size 20` ran for 230 s, changed to repeat failed starts, with a worker at each of three sites. The namespace had multi-site durability and forwarding, at round trips of 40 to 150 ms.
+The active site was killed, then paused, then isolated, for about 15 s each. Open workflows rose from 6 to at most 45, and were back within 25 s of each fault's end.
+All 1,256 results were right, and no step ran twice. The longest step took 61 s, at a step timeout of 60 s. The workers did not fall behind. The original harness is not available.
 
 ## Left as they are
 
 | Row | Why |
 | --- | --- |
 | A purge reads all runs of a workflow ID | Read, not tried. Run rows are keyed by run ID, so finding the oldest remaining run needs a new index or a second way to plan a purge. The scan is paged and serves all settled deletions, so it only delays other purges |
-| Calls at the size limits with a small heap | 16 clients grew workflows to 18 MB, and read and reset them, at one node. Heaps of 256 and 512 MiB were not exhausted in two minutes, after which I stopped the runs. That does not show that they suffice |
-| The store grows while much history expires | Not run again |
+| Calls at the size limits with a small heap | 16 clients grew workflows to 18 MB, and read and reset them, at one node. Heaps of 256 and 512 MiB were not exhausted in two minutes, after which I stopped the runs. [Later runs](h7-heap-size.md) exhausted 128 and 256 MiB |
+| The store grows while much history expires | [Compaction causes that](r4-deleted-space.md), also without expiry |

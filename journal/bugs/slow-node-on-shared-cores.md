@@ -8,3 +8,12 @@
 - **Fix.** Contention delays a return only after an eviction for the CPU, as the manual says.
 - **Test.** `PeerComparisonTest.idleNodeOnSharedProcessorsReturnsAfterAnEvictionForAnotherResource`.
 - **Remaining.** A node that was evicted for its CPU, and shares full cores with its peers, stays evicted until they are less than 90% busy.
+
+## Single steps of a minute or more
+
+- **Symptom.** A run on four cores had steps of up to 54 s at a p50 of 0.4 s, and of 13 s before any fault. They ended when the p50 fell below 200 ms.
+- **Cause.** They are refused starts. The load generator measures a workflow's first step from the time at which its start was due, and repeats a refused start every second.
+  A saturated node refuses most starts, so some are refused dozens of times.
+- **Evidence.** A second run logged each step of over 3 s. All 461 were first steps after refusals. The longest, 26.4 s, followed 26 refusals.
+  None took over 1 s from the accepted attempt. Both runs passed.
+- **Not changed.** A client sees this wait, so it belongs in the latency.
