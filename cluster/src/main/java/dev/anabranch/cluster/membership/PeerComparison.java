@@ -99,6 +99,7 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         describeLatency("scheduling delay", NodePerformance::getSchedulingDelayMicros),
         describeLatency("queue delay", NodePerformance::getQueueDelayMicros),
         describeLatency("silence of other sites", NodePerformance::getRemoteSilenceMicros),
+        "silent sites " + node.getSilentSitesList(),
         describeLatency("sync", NodePerformance::getSyncMicros),
         "other processes %d%% (peers %d%%)"
             .formatted(
@@ -124,8 +125,13 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
 
   /** Only a partition's leader exchanges its log with the other sites. */
   private boolean lacksRemoteLinks() {
-    return node.getRemoteSilenceMicros() > MAX_REMOTE_SILENCE_MICROS
-        && 2 * getPeerMedian(NodePerformance::getRemoteSilenceMicros) < MAX_REMOTE_SILENCE_MICROS;
+    return node.getSilentSitesList().stream().anyMatch(this::isConnectedToMostPeers)
+        || (node.getRemoteSilenceMicros() > MAX_REMOTE_SILENCE_MICROS
+        && 2 * getPeerMedian(NodePerformance::getRemoteSilenceMicros) < MAX_REMOTE_SILENCE_MICROS);
+  }
+
+  private boolean isConnectedToMostPeers(String site) {
+    return 2 * peers.stream().filter(peer -> peer.getConnectedSitesList().contains(site)).count() > peers.size();
   }
 
   private boolean isContended() {

@@ -128,6 +128,8 @@ final class PerformanceProbe {
         .setQueueDelayMicros(roundCount > WARM_UP_ROUND_COUNT ? getMicros(queueDelays) : 0)
         .setSyncMicros(getMicros(syncs))
         .setRemoteSilenceMicros(TimeUnit.MICROSECONDS.convert(remoteSites.getSilence()))
+        .addAllSilentSites(remoteSites.listSilentSites())
+        .addAllConnectedSites(remoteSites.listConnectedSites())
         .setCallsPerSecond((callCounter.getAsLong() - oldest.count()) / elapsedSeconds)
         .setUtilization(runtime.getUtilization())
         .setForeignUtilization(runtime.getForeignUtilization())

@@ -54,6 +54,40 @@ final class RemoteLinkCutTest {
     scenario.finish();
   }
 
+  @ParameterizedTest
+  @CsvSource({"east, central", "central, east"})
+  void nodeThatIsCutFromOneSiteLosesItsPartitions(String siteName, String remoteSiteName) {
+    scenario.runFor(SETTLING_TIME);
+    SimulatedNode node = scenario.getSite(siteName).getNodes().get(1);
+    // West answers pings, but neither confirms nor relays a write.
+    scenario.getNetwork().cutRoutes(Route.matchSite("west").and(Route.matchReplication()));
+
+    scenario.getNetwork().cutRoutes(Route.matchNode(node.getNodeId()).and(Route.matchSite(remoteSiteName)));
+    scenario.runFor(SETTLING_TIME);
+
+    for (int index = 0; index < 12; index++) {
+      east.getClient().startWorkflow("shipment-" + index, new Step.AwaitSignal("arrived"));
+    }
+    assertThat(listUnhealthyNodes()).containsExactly(node);
+    scenario.healFaults();
+    scenario.waitUntil("all nodes serve", () -> listUnhealthyNodes().isEmpty());
+    scenario.finish();
+  }
+
+  @Test
+  void nodeThatReconnectsToASiteAfterItsPeersIsNotEvicted() {
+    NetworkFault isolation = scenario.getSite("west").isolate();
+    NetworkFault cut =
+        scenario.getNetwork().cutRoutes(Route.matchNode(east.getNodes().get(1).getNodeId()).and(Route.matchSite("west")));
+    scenario.runFor(SETTLING_TIME);
+
+    isolation.heal();
+    scenario.runFor(Duration.ofSeconds(7));
+    cut.heal();
+
+    assertThat(scenario.tryWaitUntil(SETTLING_TIME, () -> listUnhealthyNodes().contains(east.getNodes().get(1)))).isFalse();
+  }
+
   @Test
   void isolationOfAWholeSiteEvictsNoNode() {
     scenario.runFor(SETTLING_TIME);
