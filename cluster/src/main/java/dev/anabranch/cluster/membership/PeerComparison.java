@@ -127,11 +127,13 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   private boolean lacksRemoteLinks() {
     return node.getSilentSitesList().stream().anyMatch(this::isConnectedToMostPeers)
         || (node.getRemoteSilenceMicros() > MAX_REMOTE_SILENCE_MICROS
-        && 2 * getPeerMedian(NodePerformance::getRemoteSilenceMicros) < MAX_REMOTE_SILENCE_MICROS);
+            && 2 * getPeerMedian(NodePerformance::getRemoteSilenceMicros)
+                < MAX_REMOTE_SILENCE_MICROS);
   }
 
   private boolean isConnectedToMostPeers(String site) {
-    return 2 * peers.stream().filter(peer -> peer.getConnectedSitesList().contains(site)).count() > peers.size();
+    return 2 * peers.stream().filter(peer -> peer.getConnectedSitesList().contains(site)).count()
+        > peers.size();
   }
 
   private boolean isContended() {

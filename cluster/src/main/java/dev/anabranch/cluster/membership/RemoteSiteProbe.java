@@ -1,9 +1,6 @@
 package dev.anabranch.cluster.membership;
 
 import com.google.common.collect.Multimaps;
-import java.util.function.Predicate;
-import java.util.TreeMap;
-import java.util.Map;
 import com.google.protobuf.Empty;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -11,6 +8,9 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,10 @@ final class RemoteSiteProbe {
   }
 
   private List<String> listSites(Predicate<SiteContact> condition) {
-    return contactsBySite.entrySet().stream().filter(entry -> condition.test(entry.getValue())).map(Map.Entry::getKey).toList();
+    return contactsBySite.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {
@@ -92,7 +95,8 @@ final class RemoteSiteProbe {
 
   private void pingSite(String site, List<NodeId> voters) {
     SiteContact contact =
-        contactsBySite.computeIfAbsent(site, _ -> new SiteContact(runtime.getClock().getMonotonicNanos()));
+        contactsBySite.computeIfAbsent(
+            site, _ -> new SiteContact(runtime.getClock().getMonotonicNanos()));
     List<NodeId> targets = contact.lastResponder == null ? voters : List.of(contact.lastResponder);
     contact.lastResponder = null;
     for (NodeId voter : targets) {

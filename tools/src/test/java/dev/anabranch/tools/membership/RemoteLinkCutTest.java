@@ -62,7 +62,9 @@ final class RemoteLinkCutTest {
     // West answers pings, but neither confirms nor relays a write.
     scenario.getNetwork().cutRoutes(Route.matchSite("west").and(Route.matchReplication()));
 
-    scenario.getNetwork().cutRoutes(Route.matchNode(node.getNodeId()).and(Route.matchSite(remoteSiteName)));
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchNode(node.getNodeId()).and(Route.matchSite(remoteSiteName)));
     scenario.runFor(SETTLING_TIME);
 
     for (int index = 0; index < 12; index++) {
@@ -78,14 +80,20 @@ final class RemoteLinkCutTest {
   void nodeThatReconnectsToASiteAfterItsPeersIsNotEvicted() {
     NetworkFault isolation = scenario.getSite("west").isolate();
     NetworkFault cut =
-        scenario.getNetwork().cutRoutes(Route.matchNode(east.getNodes().get(1).getNodeId()).and(Route.matchSite("west")));
+        scenario
+            .getNetwork()
+            .cutRoutes(
+                Route.matchNode(east.getNodes().get(1).getNodeId()).and(Route.matchSite("west")));
     scenario.runFor(SETTLING_TIME);
 
     isolation.heal();
     scenario.runFor(Duration.ofSeconds(7));
     cut.heal();
 
-    assertThat(scenario.tryWaitUntil(SETTLING_TIME, () -> listUnhealthyNodes().contains(east.getNodes().get(1)))).isFalse();
+    assertThat(
+            scenario.tryWaitUntil(
+                SETTLING_TIME, () -> listUnhealthyNodes().contains(east.getNodes().get(1))))
+        .isFalse();
   }
 
   @Test
