@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The runs that a batch operation applies to: those of its query, or those that it lists. */
@@ -72,8 +73,8 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
    * its workflow ID, and the current chain of that ID started after {@code cutoffMillis}.
    */
   CompletableFuture<BatchTarget> resolveTarget(BatchTarget target, long cutoffMillis) {
-    if (batch.hasResetOperation() && !batch.getVisibilityQuery().isEmpty() && !target.getIsOpen()) {
-      return checkNotReplaced(target.getExecution(), cutoffMillis).thenApply(_ -> target);
+    if (batch.hasResetOperation() && !batch.getVisibilityQuery().isEmpty()) {
+      return checkNotReplaced(target, cutoffMillis).thenApply(_ -> target);
     }
     if (!target.getExecution().getRunId().isEmpty()) {
       return completedFuture(target);
@@ -94,31 +95,37 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
   }
 
   /**
-   * Fails with {@code NOT_FOUND} if {@code run} has closed since {@code cutoffMillis} and another
-   * run is open. The query did not select that one, and a reset would terminate it.
+   * Fails with {@code NOT_FOUND} if {@code target} has closed since {@code cutoffMillis} and
+   * another run is open. The query did not select that one, and a reset would terminate it. A
+   * target that was open at its selection stands for its chain, so only another chain replaces it.
    */
-  private CompletableFuture<?> checkNotReplaced(WorkflowExecution run, long cutoffMillis) {
-    return calls
-        .describeRun(batch.getNamespace(), run)
-        .thenCompose(
-            selected ->
-                Times.toMillis(selected.getWorkflowExecutionInfo().getCloseTime()) <= cutoffMillis
-                    ? completedFuture(false)
-                    : hasOtherOpenRun(run))
-        .thenAccept(
-            isReplaced -> {
-              if (isReplaced) {
-                throw Errors.createNotFound(
-                    "The open run of the workflow does not match the query.");
-              }
-            });
+  private CompletableFuture<?> checkNotReplaced(BatchTarget target, long cutoffMillis) {
+    WorkflowExecution run = target.getExecution();
+    CompletableFuture<Boolean> hasReplacement =
+        target.getIsOpen()
+            ? hasOpenRun(run, current -> !current.getFirstRunId().equals(target.getFirstRunId()))
+            : calls
+                .describeRun(batch.getNamespace(), run)
+                .thenCompose(
+                    selected ->
+                        Times.toMillis(selected.getWorkflowExecutionInfo().getCloseTime())
+                                <= cutoffMillis
+                            ? completedFuture(false)
+                            : hasOpenRun(run, current -> !current.getExecution().equals(run)));
+    return hasReplacement.thenAccept(
+        isReplaced -> {
+          if (isReplaced) {
+            throw Errors.createNotFound("The open run of the workflow does not match the query.");
+          }
+        });
   }
 
-  private CompletableFuture<Boolean> hasOtherOpenRun(WorkflowExecution run) {
+  private CompletableFuture<Boolean> hasOpenRun(
+      WorkflowExecution run, Predicate<WorkflowExecutionInfo> condition) {
     return calls
         .describeRun(batch.getNamespace(), run.toBuilder().clearRunId().build())
         .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo)
-        .thenApply(current -> !current.hasCloseTime() && !current.getExecution().equals(run))
+        .thenApply(current -> !current.hasCloseTime() && condition.test(current))
         .exceptionally(
             failure -> {
               ServerCalls.requirePermanentFailure(failure);

@@ -88,6 +88,26 @@ final class BatchEffectTest {
         .containsExactlyInAnyOrder("second", "third");
   }
 
+  @Test
+  void strandedResetSparesALaterWorkflowWithTheSameId() {
+    startWorkflows(AWAIT_END);
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(route -> route.source().site().equals("east")));
+    startBatch(createReset("ExecutionStatus = 'Running'"));
+    scenario.runFor(Duration.ofSeconds(5));
+    west.failOverByForce();
+    west.terminateWorkflow("first");
+    String laterRunId = west.startWorkflow("first", AWAIT_END);
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(west.describeRun("first", laterRunId).getWorkflowExecutionInfo().hasCloseTime())
+        .isFalse();
+  }
+
   private void startWorkflows(Step... steps) {
     scenario.getSite("east").startWorker();
     WORKFLOW_IDS.forEach(workflowId -> east.startWorkflow(workflowId, steps));
