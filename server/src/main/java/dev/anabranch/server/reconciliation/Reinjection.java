@@ -53,7 +53,7 @@ final class Reinjection {
   private boolean precedesClose;
   private boolean wasScanned;
   private boolean hasDeliveredInput;
-  private boolean hasFoundTermination;
+  private TransitionId terminationOriginId = TransitionIds.NONE;
   private @Nullable RunHistory history;
   private @Nullable WorkflowInput cursor;
   private boolean hasRemainingRows;
@@ -191,15 +191,8 @@ final class Reinjection {
       return restartPass(entry);
     }
     List<WorkflowInput> absentInputs = deletePresentRows(entry, lookup, page.inputs());
-    if (!precedesClose
-        && !hasFoundTermination
-        && absentInputs.stream()
-            .anyMatch(input -> HeldInputs.terminatesRun(entry.getState(), input))) {
-      // A termination must not wait for a worker, so neither can the inputs before it.
-      hasFoundTermination = true;
-      if (hasRemainingRows) {
-        return restartPass(entry);
-      }
+    if (!precedesClose && tryAdvanceTermination(entry, absentInputs) && hasRemainingRows) {
+      return restartPass(entry);
     }
     if (!hasRemainingRows) {
       advanceMinPendingOrigin(entry, page, absentInputs);
@@ -275,11 +268,26 @@ final class Reinjection {
     return absentInputs;
   }
 
+  /** A termination must not wait for a worker, so neither can the inputs before it. */
+  private boolean tryAdvanceTermination(WorkflowEntry entry, List<WorkflowInput> inputs) {
+    for (WorkflowInput input : inputs) {
+      TransitionId originId = input.getReceipt().getOriginId();
+      if (TransitionIds.isAfter(originId, terminationOriginId)
+          && HeldInputs.terminatesRun(entry.getState(), input)) {
+        terminationOriginId = originId;
+        // A later row can terminate the next run.
+        wasScanned = false;
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean staysPending(WorkflowEntry entry, WorkflowState state, WorkflowInput input) {
     if (precedesClose) {
       return HeldInputs.followsRefusedClose(state, input);
     }
-    return !hasFoundTermination
+    return TransitionIds.isAfter(input.getReceipt().getOriginId(), terminationOriginId)
         && (entry.awaitsLostStep(state, input) || HeldInputs.awaitsWorker(state, input));
   }
 

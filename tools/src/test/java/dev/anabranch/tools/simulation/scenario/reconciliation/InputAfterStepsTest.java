@@ -6,6 +6,7 @@ import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -14,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A re-injected input follows the lost outcomes that preceded it, if the winner reaches them. */
@@ -126,6 +128,29 @@ class InputAfterStepsTest extends HeldInputFixture {
     scenario.runFor(Duration.ofSeconds(4));
 
     takeBothStepsBeforeInput(central);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void terminationEndsOnlyTheWaitsOfEarlierInputs(boolean isTerminatedAgain) {
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createSignalWithStart(WORKFLOW_ID, Payloads.getDefaultInstance(), "open"));
+    completeTask(east, pollWorkflowTask(east));
+    runUpdate();
+    sendSignal(east, "note");
+    if (isTerminatedAgain) {
+      east.getClient().terminateWorkflow(WORKFLOW_ID);
+    }
+
+    forkAndHeal();
+
+    assertThat(getSignals(central)).hasSize(isTerminatedAgain ? 2 : 1);
+    assertThat(describeRun(central, "").hasCloseTime()).isEqualTo(isTerminatedAgain);
   }
 
   private void runTwoCharges() {
