@@ -3,6 +3,7 @@ package dev.anabranch.tools.bench;
 import static dev.anabranch.tools.bench.CallRetries.callWithRetries;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
@@ -59,6 +60,7 @@ final class ProtocolWorker implements BenchWorker {
   private final Map<String, ScriptReplayer> busyReplayersByRunId = new ConcurrentHashMap<>();
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService activityThreads = Executors.newVirtualThreadPerTaskExecutor();
 
   ProtocolWorker(int workerIndex, SiteClient client, StepLedger ledger, Settings settings) {
     this(workerIndex, client, client.getWorkflowService(), ledger, settings);
@@ -109,6 +111,8 @@ final class ProtocolWorker implements BenchWorker {
   @Override
   public void close() {
     threads.shutdownNow();
+    // The next run on the same population would repeat a step whose result is not reported.
+    MoreExecutors.shutdownAndAwaitTermination(activityThreads, Script.STEP_TIMEOUT);
   }
 
   private void startPoller(Runnable poll) {
@@ -238,6 +242,10 @@ final class ProtocolWorker implements BenchWorker {
   }
 
   private void startActivityTask(PollActivityTaskQueueResponse task) {
+    activityThreads.execute(() -> executeActivityTask(task));
+  }
+
+  private void executeActivityTask(PollActivityTaskQueueResponse task) {
     byte[] input = ScriptReplayer.decodePayloads(task.getInput());
     ledger.recordAttempt(input, task.getAttempt());
     byte[] result = ledger.executeStep(input);
@@ -248,12 +256,8 @@ final class ProtocolWorker implements BenchWorker {
             .setTaskToken(task.getTaskToken())
             .setResult(ScriptReplayer.encodePayloads(result))
             .build();
-    threads.execute(
-        () -> {
-          if (runCalls(
-              () -> callWithRetries(() -> service.respondActivityTaskCompleted(completion)))) {
-            ledger.recordAcknowledgement(result);
-          }
-        });
+    if (runCalls(() -> callWithRetries(() -> service.respondActivityTaskCompleted(completion)))) {
+      ledger.recordAcknowledgement(result);
+    }
   }
 }
