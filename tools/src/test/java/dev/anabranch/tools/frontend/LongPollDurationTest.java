@@ -83,6 +83,21 @@ class LongPollDurationTest {
         .isLessThan(10);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Each retry waits for 20 s anew, and the SDK's deadline covers all attempts",
+      withExceptions = AssertionError.class)
+  void waitThatThreeRestartsInterruptEndsWithinTheDeadline() {
+    long deadlineSeconds = 60;
+    int attemptCount = 4;
+    var method = WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod();
+    var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "book");
+
+    long waitSeconds = measureCall("temporal-go", method, request, deadlineSeconds);
+
+    assertThat(attemptCount * waitSeconds).isLessThan(deadlineSeconds);
+  }
+
   /** Returns the virtual seconds until a call to a workflow without a worker succeeds. */
   private <Q extends Message, R extends Message> long measureCall(
       String sdkName, MethodDescriptor<Q, R> method, Q request, long timeoutSeconds) {
