@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator resets a run that a retry or a cron run has followed. */
 class ResetBeforeRetryTest extends ThreeSiteFixture {
@@ -158,6 +159,21 @@ class ResetBeforeRetryTest extends ThreeSiteFixture {
 
     assertThat(listSignals(resetRun(firstRunId)))
         .containsExactly(listSignals(firstRunId).getFirst(), quote);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reset omits the copies that a reset of another run has made",
+      withExceptions = AssertionError.class)
+  void unhandledSignalOutlastsResetsOfTwoRuns() {
+    String firstRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    sendSignal(east, "payment");
+    pollWorkflowTask(east);
+    String resetRunId = resetRun(firstRunId);
+    String quote = sendSignal(east, "quote");
+    resetRun(resetRunId);
+
+    assertThat(listSignals(resetRun(firstRunId))).contains(quote);
   }
 
   @Test
