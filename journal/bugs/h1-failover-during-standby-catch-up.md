@@ -38,3 +38,10 @@ Each time is one run. In every run with a takeover, the new active site had all 
 
 One second after its launch, the standby had not yet rejoined the global group, so two sites were down at once. The group waited for the killed site, as
 `namespace describe` said. That wait is among the known issues. Nothing was lost after that site's return.
+
+## Whether that wait is needed
+
+- **The standby's voters were not excluded.** The active site and the standby can have committed a revision, or confirmed a transition, that the third site lacks. If the standby then starts on an
+  older copy of its disks, the two survivors have the same disks and messages as if nothing had been committed. To resume in one execution is to lose data in the other, so the wait is needed.
+  `RecoveringStandbyTest.copyFromAnEarlierRecoveryDoesNotCountForAnActivation` has the second execution, for a transition.
+- **They were excluded, and the standby was detached.** Every commit then needed the third site, so this argument does not apply. No proof shows that the wait is needed, and no change to the election was tried.

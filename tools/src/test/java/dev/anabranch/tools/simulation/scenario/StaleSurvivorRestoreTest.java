@@ -1,6 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore uses the backup's namespaces, also without {@code --all-sites-lost}. */
 class StaleSurvivorRestoreTest {
@@ -181,6 +183,36 @@ class StaleSurvivorRestoreTest {
 
     assertThat(west.getClient().describeNamespace().getNamespace().getFailoverVersionFloor())
         .isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node offers the backup's namespaces only while it runs with --restore-from",
+      withExceptions = AssertionError.class)
+  void namespaceOfABackupSurvivesARestartBeforeTheSitesAreReady() throws IOException {
+    ScenarioOptions options = OPTIONS.withNodesPerSite(1);
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite central = scenario.getSite("central");
+    SimulatedSite west = scenario.getSite("west");
+    scenario.runFor(SETTLING_TIME);
+    scenario.getSite("east").killNodes();
+    scenario.runFor(SETTLING_TIME);
+    scenario.createNamespace("billing", "west", SettingsUpdate.getDefaultInstance());
+    SimulatedBackup centralBackup = createBackup(central);
+    SimulatedBackup westBackup = createBackup(west);
+    List.of(central, west).forEach(SimulatedSite::killNodes);
+    List.of(central, west).forEach(SimulatedSite::expectSecondFounding);
+    scenario.expectLossOfGlobalLog();
+    centralBackup.restoreSite(central, options, false);
+    westBackup.restoreSite(west, options, false);
+    scenario.runFor(SETTLING_TIME);
+
+    List.of(central, west).forEach(SimulatedSite::killNodes);
+    scenario.healFaults();
+    scenario.runFor(SETTLING_TIME.multipliedBy(2));
+
+    assertThatCode(scenario.createClient("west", "billing")::describeNamespace)
+        .doesNotThrowAnyException();
   }
 
   @Test
