@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -64,6 +65,44 @@ class ShownTailTest extends ThreeSiteFixture {
     finishScenario();
     west.getClient().failOverByForce();
     assertThat(getSignals(west)).containsExactly(stranded);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The target is checked only before the revocation",
+      withExceptions = AssertionError.class)
+  void forcedFailoverIsAbortedIfTheCatchUpOfItsTargetEndsWithoutATail() {
+    startReplicated(AWAIT_RELEASE);
+    east.killNodes();
+    central.getClient().failOverByForce();
+    scenario.runFor(SETTLING_TIME);
+    NetworkFault hold = central.holdReplication();
+    String first = sendSignal(central, "first");
+    west.killNodes();
+    west.startNodes();
+    scenario.runFor(Duration.ofSeconds(8));
+    // East cannot reach the global leader, so it refuses the request for its tail at once.
+    scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "central"));
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(8));
+    assertThat(west.getClient().describeNamespace().getRecoveringPartitionCount()).isPositive();
+    // The catch-up ends during the revocation. An activation at west would then wait for east.
+    scenario.getScheduler().schedule(Duration.ofMillis(300), hold::heal);
+
+    ApiException error =
+        catchApiException(
+            () ->
+                central
+                    .getClient()
+                    .callOnce(
+                        AdminServiceGrpc.getFailoverNamespaceMethod(),
+                        scenario.getRequests().createFailover("west", true)));
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(west.getClient().describeNamespace().getAwaitedSitesList()).isEmpty();
+    assertThat(error).hasMessageContaining("only an unreachable site has");
+    String second = sendSignal(central, "second");
+    assertThat(getSignals(central)).containsExactly(first, second);
   }
 
   @Test
