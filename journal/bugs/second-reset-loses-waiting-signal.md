@@ -10,5 +10,4 @@
 - **Unchanged:** A signal that was sent to the first reset run, and handled by it, is not repeated, as on Temporal.
 - **Test:** The four cases of `ResetBeforeRetryTest` with several resets, and `UnhandledSignalsTest`.
 - **Cost:** A reset whose base run leads to no open run reads one more run. A signal during that read causes `UNAVAILABLE`, as in a first reset.
-- **Remains:** An independent tester (a model) showed that a signal to a reset run is lost if that run and then another are reset before a task handles it
-  (`unhandledSignalOutlastsResetsOfTwoRuns`, an expected failure).
+- **See also:** [Resets of two different runs](resets-of-two-runs-lose-signal.md) still lost such a signal.

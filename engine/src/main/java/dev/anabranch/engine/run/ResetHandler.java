@@ -31,6 +31,7 @@ import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Lineage;
 import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.SignalBacklog;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.failure.v1.ResetWorkflowFailureInfo;
@@ -94,7 +95,8 @@ public final class ResetHandler {
         inheritedCount,
         request.getRequestId(),
         request.getReason(),
-        listExcludedUpdateIds(decision, request, base, skippedEvents));
+        listExcludedUpdateIds(decision, request, base, skippedEvents),
+        createBacklog(request, base, inheritedCount));
     reapplyEvents(decision, request, skippedEvents);
     for (PostResetOperation operation : request.getPostResetOperationsList()) {
       var update = operation.getUpdateWorkflowOptions();
@@ -113,6 +115,28 @@ public final class ResetHandler {
       }
     }
     return decision.getRun().getRunId();
+  }
+
+  private static SignalBacklog createBacklog(
+      ResetWorkflowExecutionRequest request, ResetBase base, int inheritedCount) {
+    if (!includesSignals(request)) {
+      return createEmptyBacklog(base.events().subList(0, inheritedCount));
+    }
+    long signalCount = countSignals(base.events()) + countSignals(base.laterEvents());
+    return SignalBacklog.newBuilder()
+        .setSourceRunId(base.backlog().sourceRunId())
+        .setStartIndex(signalCount - base.backlog().signalCount())
+        .build();
+  }
+
+  private static SignalBacklog createEmptyBacklog(List<HistoryEvent> copiedEvents) {
+    return SignalBacklog.newBuilder().setStartIndex(countSignals(copiedEvents)).build();
+  }
+
+  private static long countSignals(List<HistoryEvent> events) {
+    return events.stream()
+        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .count();
   }
 
   /** Returns the updates whose IDs can be used again, or null if that applies to all. */
@@ -200,7 +224,7 @@ public final class ResetHandler {
       inheritedCount--;
     }
     if (inheritedCount == 0) {
-      restartRun(decision, events.getFirst());
+      restartRun(decision, events.getFirst(), createEmptyBacklog(events));
       reapplyEvents(decision, ResetWorkflowExecutionRequest.getDefaultInstance(), events);
       return;
     }
@@ -211,7 +235,8 @@ public final class ResetHandler {
         inheritedCount,
         run.getOrigin().getRequestId(),
         reason,
-        /* excludedUpdateIds= */ List.of());
+        /* excludedUpdateIds= */ List.of(),
+        createEmptyBacklog(events));
     reapplyEvents(
         decision,
         ResetWorkflowExecutionRequest.getDefaultInstance(),
@@ -219,13 +244,15 @@ public final class ResetHandler {
   }
 
   /** Starts a copy of the current run, which closed during its start delay. The delay continues. */
-  private static void restartRun(Decision decision, HistoryEvent startedEvent) {
+  private static void restartRun(
+      Decision decision, HistoryEvent startedEvent, SignalBacklog backlog) {
     RunState closedRun = decision.getRun();
     String runId = decision.generateUuid();
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setRunStarted(
-                createOrigin(decision, closedRun, runId, closedRun.getOrigin().getRequestId())));
+                createOrigin(
+                    decision, closedRun, runId, closedRun.getOrigin().getRequestId(), backlog)));
     long delayMillis =
         Math.max(0, Runs.getExecutionTimeMillis(closedRun) - decision.getTimeMillis());
     HistoryEvent.Builder event = decision.stampEvent(startedEvent.toBuilder());
@@ -239,18 +266,22 @@ public final class ResetHandler {
   }
 
   private static RunStarted.Builder createOrigin(
-      Decision decision, RunState baseRun, String runId, String requestId) {
+      Decision decision, RunState baseRun, String runId, String requestId, SignalBacklog backlog) {
     RunStarted baseOrigin = baseRun.getOrigin();
-    return RunStarted.newBuilder()
-        .setRunId(runId)
-        .setRequestId(requestId)
-        .setFirstRequestId(
-            baseOrigin.getFirstRequestId().isEmpty()
-                ? baseOrigin.getRequestId()
-                : baseOrigin.getFirstRequestId())
-        .setRootVersion(decision.getFailoverVersion())
-        .setLineage(Lineage.newBuilder().setOriginRunId(runId))
-        .setParentMessageId(baseRun.getOrigin().getParentMessageId());
+    RunStarted.Builder origin =
+        RunStarted.newBuilder()
+            .setRunId(runId)
+            .setRequestId(requestId)
+            .setFirstRequestId(
+                baseOrigin.getFirstRequestId().isEmpty()
+                    ? baseOrigin.getRequestId()
+                    : baseOrigin.getFirstRequestId())
+            .setRootVersion(decision.getFailoverVersion())
+            .setLineage(Lineage.newBuilder().setOriginRunId(runId))
+            .setParentMessageId(baseRun.getOrigin().getParentMessageId());
+    return decision.getContext().formatVersion() >= FormatVersions.VERSION_3
+        ? origin.setSignalBacklog(backlog)
+        : origin;
   }
 
   private static boolean isUnfinishedTask(HistoryEvent event) {
@@ -265,7 +296,8 @@ public final class ResetHandler {
       int inheritedCount,
       String requestId,
       String reason,
-      @Nullable List<String> excludedUpdateIds) {
+      @Nullable List<String> excludedUpdateIds,
+      SignalBacklog backlog) {
     if (Suspensions.isSuspended(decision.getState())
         || Suspensions.isSuspended(decision.getState(), Suspensions.getStartId(baseRun))) {
       throw new ApiException(
@@ -283,7 +315,7 @@ public final class ResetHandler {
     List<PendingChild> abandonedChildren = terminateCurrentRun(decision, baseRun, reason);
     String runId = decision.generateUuid();
     RunStarted.Builder origin =
-        createOrigin(decision, baseRun, runId, requestId)
+        createOrigin(decision, baseRun, runId, requestId, backlog)
             .setBaseRunId(baseRun.getRunId())
             .setBaseEventId(inheritedEvents.size());
     if (excludedUpdateIds != null) {

@@ -68,7 +68,11 @@ public final class RunCloser {
     String runId = CloseEvents.getNextRunId(decision.getRun().getCloseEvent());
     VersionInheritance.passToNextRun(decision, decision.getRun(), nextStart);
     RunStarted.Builder origin =
-        previous.getOrigin().toBuilder().setRunId(runId).clearBaseRunId().clearBaseEventId();
+        previous.getOrigin().toBuilder()
+            .setRunId(runId)
+            .clearBaseRunId()
+            .clearBaseEventId()
+            .clearSignalBacklog();
     origin.getLineageBuilder().setRunIndex(previous.getOrigin().getLineage().getRunIndex() + 1);
     decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
     HistoryEvent.Builder startedEvent =

@@ -214,7 +214,8 @@ public final class TestBranch {
         ResetWorkflowExecutionRequest.newBuilder()
             .setRequestId("reset-" + random.nextLong())
             .setWorkflowTaskFinishEventId(finishEventId);
-    ResetBase base = new ResetBase(getRun(), getHistory(), List.of(), List.of(), true);
+    ResetBase base =
+        new ResetBase(getRun(), getHistory(), List.of(), List.of(), true, ResetBase.Backlog.NONE);
     return decide(decision -> ResetHandler.reset(decision, request.build(), base));
   }
 

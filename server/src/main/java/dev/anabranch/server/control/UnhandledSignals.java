@@ -13,6 +13,7 @@ import io.temporal.api.history.v1.WorkflowExecutionSignaledEventAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Selects the signals that a reset would lose because its chain has been reset before. */
@@ -23,6 +24,11 @@ final class UnhandledSignals {
   static boolean isRequired(HistoryEvent event) {
     return event.hasWorkflowExecutionSignaledEventAttributes()
         || event.hasWorkflowTaskScheduledEventAttributes();
+  }
+
+  /** Returns whether {@link #listBacklog} reads {@code event} of the base run {@code run}. */
+  static boolean isRequiredInBaseRun(RunState run, HistoryEvent event) {
+    return event.hasWorkflowTaskScheduledEventAttributes() && awaitsTaskAfterReset(run);
   }
 
   /** Returns whether {@code event} is a signal after the last completed task of {@code run}. */
@@ -51,12 +57,37 @@ final class UnhandledSignals {
     return run.getPreviousStartedEventId() < run.getOrigin().getBaseEventId();
   }
 
+  /** Returns whether a reset has recorded the backlog of {@code run}, and it is still valid. */
+  static boolean hasRecordedBacklog(RunState run) {
+    return run.getOrigin().hasSignalBacklog()
+        && run.getPreviousStartedEventId() <= run.getOrigin().getBaseEventId();
+  }
+
+  /** Returns the run whose reset began the backlog of {@code run}. */
+  static String getBacklogSourceRunId(RunState run) {
+    String sourceRunId = run.getOrigin().getSignalBacklog().getSourceRunId();
+    return hasRecordedBacklog(run) && !sourceRunId.isEmpty() ? sourceRunId : run.getRunId();
+  }
+
+  /** Returns the last signals of {@code history}, which neither it nor an earlier run handled. */
+  static List<HistoryEvent> listBacklog(RunHistory history) {
+    RunState run = history.run();
+    if (!hasRecordedBacklog(run)) {
+      return listUnhandled(history, _ -> false);
+    }
+    return history.events().stream()
+        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .skip(run.getOrigin().getSignalBacklog().getStartIndex())
+        .toList();
+  }
+
   /**
-   * Returns the unhandled signals of {@code open} that are not in {@code base} or {@code
-   * laterEvents}.
+   * Returns the unhandled signals of {@code open}, which has no recorded backlog, that are not in
+   * {@code base} or {@code laterEvents}.
    *
    * <p>The signals of a reset run before its first new task are copies. Copies have no ID, so equal
-   * ones are counted. Those from another base run are omitted, because that run has handled them.
+   * ones are counted. Those from another base run are omitted, because that run can have handled
+   * them.
    */
   static List<HistoryEvent> listInOpenRun(
       RunHistory open, RunHistory base, List<HistoryEvent> laterEvents) {
@@ -64,18 +95,21 @@ final class UnhandledSignals {
     Stream.concat(base.events().stream(), laterEvents.stream())
         .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
         .forEach(event -> knownSignals.add(event.getWorkflowExecutionSignaledEventAttributes()));
-    RunState run = open.run();
-    boolean hasSameBase = run.getOrigin().getBaseRunId().equals(base.run().getRunId());
+    boolean hasSameBase = open.run().getOrigin().getBaseRunId().equals(base.run().getRunId());
+    return listUnhandled(open, copy -> hasSameBase && !knownSignals.remove(copy));
+  }
+
+  private static List<HistoryEvent> listUnhandled(
+      RunHistory history, Predicate<WorkflowExecutionSignaledEventAttributes> includesCopy) {
+    RunState run = history.run();
     boolean isCopy = !run.getOrigin().getBaseRunId().isEmpty();
     List<HistoryEvent> signals = new ArrayList<>();
-    for (HistoryEvent event : open.events()) {
+    for (HistoryEvent event : history.events()) {
       if (event.hasWorkflowTaskScheduledEventAttributes()) {
         isCopy &= event.getEventId() <= run.getOrigin().getBaseEventId();
       } else if (event.hasWorkflowExecutionSignaledEventAttributes()) {
         boolean isMissing =
-            !isCopy
-                || (hasSameBase
-                    && !knownSignals.remove(event.getWorkflowExecutionSignaledEventAttributes()));
+            !isCopy || includesCopy.test(event.getWorkflowExecutionSignaledEventAttributes());
         if (isMissing && isUnhandled(run, event)) {
           signals.add(event);
         }

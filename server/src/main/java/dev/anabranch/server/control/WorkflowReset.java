@@ -75,7 +75,11 @@ final class WorkflowReset {
   }
 
   private CompletableFuture<String> resetRun(String baseRunId, StartSearch search) {
-    return readRun(baseRunId, (_, event) -> ResetHandler.isRequired(request, event))
+    return readRun(
+            baseRunId,
+            (run, event) ->
+                ResetHandler.isRequired(request, event)
+                    || UnhandledSignals.isRequiredInBaseRun(run, event))
         .thenCompose(
             base ->
                 readContinuedRuns(base)
@@ -146,16 +150,35 @@ final class WorkflowReset {
                           Runs.isOpen(history.run())
                               && Runs.getFirstRunId(history.run())
                                   .equals(Runs.getFirstRunId(base.run())));
-              if (abandonedRunCount > 0) {
-                UnhandledSignals.listInTerminatedRun(last, open).forEach(this::addLaterEvent);
-              }
-              if (open.isPresent()) {
-                separatedRun = open.get();
-                UnhandledSignals.listInOpenRun(open.get(), base, laterEvents)
-                    .forEach(this::addLaterEvent);
-              }
+              collectUnhandledSignals(base, last, open);
               return last;
             });
+  }
+
+  private void collectUnhandledSignals(
+      RunHistory base, RunHistory last, Optional<RunHistory> open) {
+    List<HistoryEvent> lastRunBacklog;
+    if (abandonedRunCount > 0) {
+      lastRunBacklog = UnhandledSignals.listInTerminatedRun(last, open);
+      lastRunBacklog.forEach(this::addLaterEvent);
+    } else {
+      // The reset already has all signals of the base run and of the runs that continued from it.
+      lastRunBacklog = UnhandledSignals.listBacklog(last);
+    }
+    if (open.isEmpty()) {
+      return;
+    }
+    separatedRun = open.get();
+    if (!UnhandledSignals.hasRecordedBacklog(open.get().run())) {
+      UnhandledSignals.listInOpenRun(open.get(), base, laterEvents).forEach(this::addLaterEvent);
+      return;
+    }
+    boolean hasSameSource =
+        UnhandledSignals.getBacklogSourceRunId(open.get().run())
+            .equals(UnhandledSignals.getBacklogSourceRunId(last.run()));
+    UnhandledSignals.listBacklog(open.get()).stream()
+        .skip(hasSameSource ? lastRunBacklog.size() : 0)
+        .forEach(this::addLaterEvent);
   }
 
   private static String getOriginRunId(RunHistory history) {
@@ -235,15 +258,22 @@ final class WorkflowReset {
           "Workflow %s changed while its history was read.".formatted(decision.getWorkflowId()));
     }
     List<HistoryEvent> events = new ArrayList<>(laterEvents);
+    RunHistory open = separatedRun != null ? separatedRun : last;
+    int backlogSize = UnhandledSignals.listBacklog(open).size();
     if (separatedRun != null) {
       current.getBufferedEventsList().stream()
           .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
           .forEach(events::add);
+      backlogSize += events.size() - laterEvents.size();
     }
+    ResetBase.Backlog backlog =
+        Runs.isOpen(open.run())
+            ? new ResetBase.Backlog(UnhandledSignals.getBacklogSourceRunId(open.run()), backlogSize)
+            : ResetBase.Backlog.NONE;
     return ResetHandler.reset(
         decision,
         request,
-        new ResetBase(base.run(), base.events(), events, abandonedUpdateIds, isCurrent));
+        new ResetBase(base.run(), base.events(), events, abandonedUpdateIds, isCurrent, backlog));
   }
 
   private static boolean hasChanged(WorkflowTransaction update, RunHistory history) {

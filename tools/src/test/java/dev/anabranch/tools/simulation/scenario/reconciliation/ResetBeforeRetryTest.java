@@ -22,9 +22,11 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator resets a run that a retry or a cron run has followed. */
 class ResetBeforeRetryTest extends ThreeSiteFixture {
@@ -162,18 +164,82 @@ class ResetBeforeRetryTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A reset omits the copies that a reset of another run has made",
-      withExceptions = AssertionError.class)
   void unhandledSignalOutlastsResetsOfTwoRuns() {
     String firstRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-    sendSignal(east, "payment");
+    String payment = sendSignal(east, "payment");
     pollWorkflowTask(east);
     String resetRunId = resetRun(firstRunId);
     String quote = sendSignal(east, "quote");
     resetRun(resetRunId);
 
-    assertThat(listSignals(resetRun(firstRunId))).contains(quote);
+    assertThat(listSignals(resetRun(firstRunId))).containsExactly(payment, quote);
+  }
+
+  /** The signals are equal, so only their count shows a loss or a duplicate. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void resetsOfRandomRunsKeepEachUnhandledSignalOnce(long seed) {
+    Random random = new Random(seed);
+    List<String> runIds =
+        new ArrayList<>(List.of(east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE)));
+    int signalCount = sendEqualSignals(2);
+
+    for (int index = 0; index < 10; index++) {
+      runIds.add(resetRun(runIds.get(random.nextInt(runIds.size()))));
+
+      assertThat(listSignals(runIds.getLast())).hasSize(signalCount);
+      signalCount += sendEqualSignals(random.nextInt(3));
+      if (random.nextBoolean()) {
+        pollWorkflowTask(east);
+        signalCount += sendEqualSignals(random.nextInt(2));
+      }
+    }
+  }
+
+  @Test
+  void unhandledSignalThatEqualsAHandledOneOutlastsResetsOfTwoAttempts() {
+    SimulatedWorker worker = east.startWorker();
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+            createRetriedStart(1, AWAIT_RELEASE, new Step.Fail()).build());
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    sendEqualSignals(2);
+    String firstRunId = closeRun();
+    sendEqualSignals(4);
+    String secondRunId = closeRun();
+    worker.kill();
+    resetRun(secondRunId);
+    sendEqualSignals(1);
+
+    assertThat(listSignals(resetRun(secondRunId))).filteredOn(String::isEmpty).hasSize(5);
+    assertThat(listSignals(resetRun(firstRunId))).filteredOn(String::isEmpty).hasSize(3);
+    assertThat(listSignals(resetRun(secondRunId))).filteredOn(String::isEmpty).hasSize(5);
+  }
+
+  @Test
+  void signalThatAResetHasExcludedIsNotPassedOn() {
+    String firstRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    String payment = sendSignal(east, "payment");
+    pollWorkflowTask(east);
+    String resetRunId = resetRun(firstRunId);
+    sendSignal(east, "quote");
+    resetRun(resetRunId, RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL);
+    String refund = sendSignal(east, "refund");
+
+    assertThat(listSignals(resetRun(firstRunId))).containsExactly(payment, refund);
+  }
+
+  private int sendEqualSignals(int count) {
+    for (int index = 0; index < count; index++) {
+      east.getClient()
+          .call(
+              WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+              scenario.getRequests().createSignal(WORKFLOW_ID, "tick").toBuilder()
+                  .clearInput()
+                  .build());
+    }
+    return count;
   }
 
   @Test
