@@ -25,4 +25,4 @@ Only results up to that ID are refused. The winner's own steps do not raise it, 
 **Also fixed:** A node of 0.2.0 evicts entries without raising that bound, which was noticed only once its own entries had become the oldest (a tester's
 lead from the code; `SalvageTest.resultIsNotUsedAgainAfterAnEarlierReleaseHasEvictedItsEntry`).
 
-**Open:** A step runs again if the winner reaches it more than 256 marked steps after one that followed it on the losing branch.
+**Continued** in [Salvage by input ran a step again](salvage-by-input-after-a-later-result.md).

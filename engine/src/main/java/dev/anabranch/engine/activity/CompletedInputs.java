@@ -1,5 +1,7 @@
 package dev.anabranch.engine.activity;
 
+import java.util.Comparator;
+import java.util.Collections;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.CompletedInput;
@@ -8,12 +10,12 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 
 /**
- * The input keys of a branch's recent steps, and a bound on the lost results that its earlier steps
- * have used. They are part of the fold, so no site can salvage one result twice by input, in
+ * The input keys of a branch's recent steps, the lost results that its earlier steps have used, and a bound on those that it no longer lists. They are part of the fold, so no site can salvage one result twice by input, in
  * whatever order it receives the branches.
  */
 public final class CompletedInputs {
   public static final int MAX_COUNT = 256;
+  public static final int MAX_SALVAGED_COUNT = 4096;
 
   private CompletedInputs() {}
 
@@ -27,11 +29,32 @@ public final class CompletedInputs {
     }
     state.addCompletedInputs(input);
     if (state.getCompletedInputsCount() > MAX_COUNT) {
-      TransitionId bound = getOriginBound(state.getCompletedInputs(0));
-      if (TransitionIds.isAfter(bound, state.getEvictedResultBound())) {
-        state.setEvictedResultBound(bound);
-      }
+      CompletedInput evicted = state.getCompletedInputs(0);
       state.removeCompletedInputs(0);
+      if (!evicted.hasResultOriginId()) {
+        raiseBound(state, getVersionBound(evicted));
+      } else if (!TransitionIds.isNone(evicted.getResultOriginId())) {
+        addSalvagedInput(state, evicted);
+      }
+    }
+  }
+
+  /** Evicts the entry with the lowest origin, which raises the bound the least. */
+  private static void addSalvagedInput(WorkflowState.Builder state, CompletedInput input) {
+    state.addSalvagedInputs(input);
+    if (state.getSalvagedInputsCount() > MAX_SALVAGED_COUNT) {
+      CompletedInput evicted =
+          Collections.min(
+              state.getSalvagedInputsList(),
+              Comparator.comparing(CompletedInput::getResultOriginId, TransitionIds.ORDER));
+      state.removeSalvagedInputs(state.getSalvagedInputsList().indexOf(evicted));
+      raiseBound(state, evicted.getResultOriginId());
+    }
+  }
+
+  private static void raiseBound(WorkflowState.Builder state, TransitionId bound) {
+    if (TransitionIds.isAfter(bound, state.getEvictedResultBound())) {
+      state.setEvictedResultBound(bound);
     }
   }
 
@@ -44,6 +67,9 @@ public final class CompletedInputs {
             && !state.getCompletedInputsList().stream().allMatch(CompletedInput::hasResultOriginId);
     return isCovered(originId, state.getEvictedResultBound())
         || (hasLegacyEvictions && isCovered(originId, getVersionBound(state.getCompletedInputs(0))))
+        || state.getSalvagedInputsList().stream()
+            .filter(input -> input.getInputKey() == step.getReceipt().getInputKey())
+            .anyMatch(input -> isCovered(originId, input.getResultOriginId()))
         || state.getCompletedInputsList().stream()
             .anyMatch(input -> input.getInputKey() == step.getReceipt().getInputKey());
   }
@@ -57,10 +83,6 @@ public final class CompletedInputs {
 
   private static boolean isCovered(TransitionId originId, TransitionId bound) {
     return !TransitionIds.isNone(bound) && !TransitionIds.isAfter(originId, bound);
-  }
-
-  private static TransitionId getOriginBound(CompletedInput input) {
-    return input.hasResultOriginId() ? input.getResultOriginId() : getVersionBound(input);
   }
 
   /** A result is salvaged only under a later version than its own. */

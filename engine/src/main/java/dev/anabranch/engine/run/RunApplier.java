@@ -78,6 +78,7 @@ public final class RunApplier {
           .setDeletedRun(summarizeRun(state.getRun()))
           .clearRun()
           .clearCompletedInputs()
+          .clearSalvagedInputs()
           .clearEvictedResultBound()
           .clearOverrideOriginId()
           .setDeletedRunId(deleted.getRunId());

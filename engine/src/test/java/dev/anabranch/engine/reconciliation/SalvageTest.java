@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvageTest {
+  private static final int LAST_USED_SEQUENCE =
+      CompletedInputs.MAX_COUNT + CompletedInputs.MAX_SALVAGED_COUNT + 10;
+
   private final TestBranch loser = TestBranch.createStarted();
 
   @Test
@@ -221,9 +224,6 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The state keeps only a bound on the results that old steps have used",
-      withExceptions = AssertionError.class)
   void salvagesByInputLongAfterALaterResult() {
     loser.setSettings(
         NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());
@@ -238,6 +238,45 @@ class SalvageTest {
     scheduleCharge(winner, "x");
 
     assertThat(winner.salvageFrom(loser)).isOne();
+  }
+
+  @Test
+  void salvagesByInputInReverseOrder() {
+    loser.setSettings(
+        NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());
+    TestBranch winner = loser.fork();
+    List<String> inputs =
+        IntStream.range(0, CompletedInputs.MAX_COUNT + 10).mapToObj(Integer::toString).toList();
+    inputs.forEach(input -> runCharge(loser, input));
+
+    for (String input : inputs.reversed()) {
+      scheduleCharge(winner, input);
+      salvageSteps(winner);
+      assertThat(winner.getRun().getActivitiesList()).isEmpty();
+    }
+    scheduleCharge(winner, inputs.getLast());
+    salvageSteps(winner);
+
+    assertThat(winner.getRun().getActivitiesList()).hasSize(1);
+  }
+
+  @Test
+  void resultIsNotUsedAgainAfterItsEntryHasLeftBothLists() {
+    WorkflowState state = salvageBeyondBothLists();
+
+    assertThat(state.getSalvagedInputsCount()).isEqualTo(CompletedInputs.MAX_SALVAGED_COUNT);
+    assertThat(IntStream.rangeClosed(2, LAST_USED_SEQUENCE))
+        .allMatch(sequence -> CompletedInputs.canHaveUsed(state, createLostStep(sequence)));
+    assertThat(CompletedInputs.canHaveUsed(state, createLostStep(LAST_USED_SEQUENCE + 1)))
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The state lists a limited number of used results, and bounds the earlier ones",
+      withExceptions = AssertionError.class)
+  void resultIsUsableAfterThousandsOfLaterResults() {
+    assertThat(CompletedInputs.canHaveUsed(salvageBeyondBothLists(), createLostStep(1))).isFalse();
   }
 
   @Test
@@ -287,6 +326,27 @@ class SalvageTest {
     winner.signal(signalName);
     salvageSteps(winner);
     return winner;
+  }
+
+  /** Returns a state that has used each lost result but that of sequence number 1. */
+  private static WorkflowState salvageBeyondBothLists() {
+    WorkflowState.Builder state = WorkflowState.newBuilder();
+    for (int sequence = 2; sequence <= LAST_USED_SEQUENCE; sequence++) {
+      CompletedStep step = createLostStep(sequence);
+      CompletedInputs.addInput(
+          state,
+          step.getReceipt().toBuilder()
+              .setSalvaged(true)
+              .setResultOriginId(CompletedInputs.getResultOriginId(step))
+              .build());
+    }
+    return state.build();
+  }
+
+  private static CompletedStep createLostStep(int sequence) {
+    var step = CompletedStep.newBuilder().setFailoverVersion(1).setOriginSequence(sequence);
+    step.getReceiptBuilder().setInputKey(sequence);
+    return step.build();
   }
 
   /** Offers {@code winner} all outcomes of the loser at once. */
