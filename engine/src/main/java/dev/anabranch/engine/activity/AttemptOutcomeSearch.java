@@ -1,5 +1,10 @@
 package dev.anabranch.engine.activity;
 
+import dev.anabranch.protocol.transition.StepReceipt;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.history.TransitionIds;
 import com.google.protobuf.Message;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
@@ -17,6 +22,8 @@ public final class AttemptOutcomeSearch {
   private final Message report;
   private boolean hasStarted;
   private boolean isReportStored;
+  private StepReceipt receipt = StepReceipt.getDefaultInstance();
+  private TransitionId originId = TransitionIds.NONE;
 
   public AttemptOutcomeSearch(TaskToken token, Message report) {
     this.token = token;
@@ -36,6 +43,10 @@ public final class AttemptOutcomeSearch {
                     == token.getScheduledEventId();
       } else if (endsAttempt(record)) {
         isReportStored = matchesReport(record);
+        if (isReportStored && (record.hasStep() || record.hasFailedStep())) {
+          receipt = record.hasStep() ? record.getStep() : record.getFailedStep();
+          originId = receipt.getSalvaged() ? receipt.getResultOriginId() : transition.getId();
+        }
         return false;
       }
     }
@@ -45,6 +56,22 @@ public final class AttemptOutcomeSearch {
   /** Returns whether the attempt ended with the outcome and payload of the report. */
   public boolean isReportStored() {
     return isReportStored;
+  }
+
+  /** Returns the transition that first saved the report as the step's outcome, or else no ID. */
+  public TransitionId getOriginId() {
+    return originId;
+  }
+
+  /** Returns whether {@code transition} salvages the outcome of {@link #getOriginId}. */
+  public boolean isSalvagedBy(Transition transition) {
+    return Transitions.getCompletedSteps(transition).stream()
+        .map(CompletedStep::getReceipt)
+        .filter(copy -> copy.getSalvaged() && copy.getResultOriginId().equals(originId))
+        .anyMatch(
+            copy ->
+                copy.getStepKey() == receipt.getStepKey()
+                    || (copy.hasInputKey() && copy.getInputKey() == receipt.getInputKey()));
   }
 
   private boolean endsAttempt(TransitionRecord record) {

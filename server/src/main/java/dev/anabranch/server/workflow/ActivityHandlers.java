@@ -1,5 +1,9 @@
 package dev.anabranch.server.workflow;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.history.Branch;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
@@ -87,7 +91,7 @@ final class ActivityHandlers {
 
   /**
    * Fails with {@code failure}, unless that refuses the retry of a report which the winning branch
-   * has stored. A report by activity ID names no attempt, and cannot be recognized.
+   * has stored or salvaged. A report by activity ID names no attempt, and cannot be recognized.
    */
   private static CompletableFuture<Boolean> acknowledgeStoredReport(
       LeaderCall call, TaskToken token, Message report, Throwable failure) {
@@ -95,23 +99,50 @@ final class ActivityHandlers {
         || !token.hasStartTransitionId()) {
       return failedFuture(failure);
     }
-    var search = new AttemptOutcomeSearch(token, report);
     Partition partition = call.getPartition();
     return partition
         .readWorkflow(call.getKey())
-        .thenApply(WorkflowSnapshot::getBranch)
         .thenCompose(
-            branch ->
-                partition.readRows(
-                    call.getKey(),
-                    rows -> {
-                      rows.scanTransitions(
-                          branch.getRangesFrom(token.getStartTransitionId()),
-                          search::visitTransition);
-                      return branch.getTipId();
-                    }))
-        .thenCompose(
-            tipId -> search.isReportStored() ? claimBranch(call, tipId) : failedFuture(failure));
+            snapshot ->
+                partition
+                    .readRows(call.getKey(), rows -> isReportStored(rows, snapshot, token, report))
+                    .thenCompose(
+                        isStored ->
+                            isStored
+                                ? claimBranch(call, snapshot.getBranch().getTipId())
+                                : failedFuture(failure)));
+  }
+
+  /** Blocking. */
+  private static boolean isReportStored(
+      WorkflowRows rows, WorkflowSnapshot snapshot, TaskToken token, Message report) {
+    Branch winner = snapshot.getBranch();
+    return searchOutcome(rows, winner, token, report).isReportStored()
+        || snapshot.tree().getLosingBranches().stream()
+            .filter(loser -> loser.contains(token.getStartTransitionId()))
+            .anyMatch(loser -> isSalvaged(rows, winner, searchOutcome(rows, loser, token, report)));
+  }
+
+  private static AttemptOutcomeSearch searchOutcome(
+      WorkflowRows rows, Branch branch, TaskToken token, Message report) {
+    var search = new AttemptOutcomeSearch(token, report);
+    rows.scanTransitions(
+        branch.getRangesFrom(token.getStartTransitionId()), search::visitTransition);
+    return search;
+  }
+
+  private static boolean isSalvaged(WorkflowRows rows, Branch winner, AttemptOutcomeSearch search) {
+    if (TransitionIds.isNone(search.getOriginId())) {
+      return false;
+    }
+    var isSalvaged = new AtomicBoolean();
+    rows.scanTransitions(
+        winner.getRangesAfter(search.getOriginId()),
+        transition -> {
+          isSalvaged.set(search.isSalvagedBy(transition));
+          return !isSalvaged.get();
+        });
+    return isSalvaged.get();
   }
 
   /** The acknowledgement needs what the first one needed: a branch that wins, and confirmation. */

@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
+import java.util.Optional;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
@@ -109,7 +111,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
 
   /**
    * A branch that won at the answering site during the call ends the token's attempt with this
-   * result. The call itself or an earlier one has stored it. A by-ID token names no attempt.
+   * result, or has salvaged it from a branch that does. The call itself or an earlier one has stored it. A by-ID token names no attempt.
    */
   private void checkResultIsStored(CallRecord call, RespondActivityTaskCompletedRequest request) {
     TaskToken token = PartitionRows.parseRow(TaskToken.parser(), request.getTaskToken());
@@ -119,19 +121,50 @@ final class WinningBranchDispatchInvariant implements Invariant {
         start == null
             || relays.listAnsweringSites(call).stream()
                 .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
-                .filter(tip -> tip.descendsFrom(start))
-                .flatMap(tip -> streamAttemptRecords(tip, start, token.getScheduledEventId()))
-                .map(
-                    record ->
-                        StoredTransition.getRecordedEvent(record)
-                            .getActivityTaskCompletedEventAttributes())
                 .anyMatch(
-                    completion ->
-                        completion.getScheduledEventId() == token.getScheduledEventId()
-                            && completion.getResult().equals(request.getResult())),
+                    tip ->
+                        findResult(tip, start, token, request).isPresent()
+                            || hasSalvagedResult(tip, start, token, request)),
         "%s accepted a result that does not end the attempt of %s",
         call.site(),
         start);
+  }
+
+  /** Returns the record of the branch of {@code tip} that ends the attempt with the result. */
+  private static Optional<TransitionRecord> findResult(
+      StoredTransition tip,
+      StoredTransition start,
+      TaskToken token,
+      RespondActivityTaskCompletedRequest request) {
+    return streamAttemptRecords(tip, start, token.getScheduledEventId())
+        .filter(
+            record ->
+                getCompletion(record).getScheduledEventId() == token.getScheduledEventId()
+                    && getCompletion(record).getResult().equals(request.getResult()))
+        .findFirst();
+  }
+
+  /** The copy must name the transition whose own record ends the attempt with the result. */
+  private static boolean hasSalvagedResult(
+      StoredTransition tip,
+      StoredTransition start,
+      TaskToken token,
+      RespondActivityTaskCompletedRequest request) {
+    return tip.getBranch().stream()
+        .flatMap(transition -> transition.getRecords().stream())
+        .filter(copy -> copy.getStep().getSalvaged())
+        .filter(copy -> getCompletion(copy).getResult().equals(request.getResult()))
+        .map(copy -> tip.getTree().findTransition(copy.getStep().getResultOriginId()))
+        .anyMatch(
+            origin ->
+                origin != null
+                    && findResult(origin, start, token, request)
+                        .filter(origin.getRecords()::contains)
+                        .isPresent());
+  }
+
+  private static ActivityTaskCompletedEventAttributes getCompletion(TransitionRecord record) {
+    return StoredTransition.getRecordedEvent(record).getActivityTaskCompletedEventAttributes();
   }
 
   /**

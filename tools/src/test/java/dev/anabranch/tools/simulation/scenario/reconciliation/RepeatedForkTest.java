@@ -42,9 +42,6 @@ class RepeatedForkTest extends HeldInputFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A token of a losing branch gets NOT_FOUND although its result is salvaged",
-      withExceptions = ApiException.class)
   void retryOfASalvagedResultIsAcknowledged() {
     scheduleCharges(east, "x");
     var charge = startCharge(east);
@@ -57,6 +54,34 @@ class RepeatedForkTest extends HeldInputFixture {
     assertThat(catchApiException(() -> reportResult(charge, "x@west")).getCode())
         .isEqualTo(Code.NOT_FOUND);
     assertThat(getStepResults(central)).containsExactly("x@east");
+    finishScenario();
+  }
+
+  @Test
+  void retryOfALostResultIsRefusedIfTheWinnerRunsAnotherStep() {
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    completeCharge(east, charge);
+    forkAndHeal();
+    completeTask(central, pollWorkflowTask(central), createCharge(1, TextPayloads.encodeText("y")));
+    completeCharge(central, startCharge(central));
+
+    assertThat(catchApiException(() -> reportResult(charge, "x@east")).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+    finishScenario();
+  }
+
+  @Test
+  void retryOfASalvagedFailureIsAcknowledged() {
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    declineCharge(east, charge);
+    forkAndHeal();
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+
+    declineCharge(central, charge);
+
+    assertThat(getEvents(central, EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED)).hasSize(1);
     finishScenario();
   }
 
