@@ -3,9 +3,12 @@ package dev.anabranch.server.update;
 import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.hash.Hasher;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.update.UpdateHandler;
@@ -30,13 +33,17 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Registers the update calls, and validates them before they travel to the partition leader. */
 public final class UpdateCalls {
   private static final Duration MAX_WAIT = Duration.ofSeconds(20);
+  private static final int MAX_ADMITTED_COUNT = 100_000;
   private static final WorkflowMethod<
           UpdateWorkflowExecutionRequest, UpdateWorkflowExecutionResponse>
       UPDATE =
@@ -57,6 +64,13 @@ public final class UpdateCalls {
 
   private final WorkflowRouter router;
   private final NodeClock clock;
+
+  /**
+   * Hashes of the updates whose last call at this node ended before their wait stage. SDKs repeat
+   * those.
+   */
+  private final Map<Long, Boolean> admittedUpdates =
+      Collections.synchronizedMap(BoundedMap.createFifoMap(MAX_ADMITTED_COUNT));
 
   private UpdateCalls(WorkflowRouter router, NodeClock clock) {
     this.clock = clock;
@@ -84,9 +98,10 @@ public final class UpdateCalls {
         router.resolveWorkflow(
             request.getNamespace(), request.getWorkflowExecution().getWorkflowId());
     UpdateWorkflowExecutionRequest normalized = normalizeUpdate(request);
-    return awaitStage(
+    return sendUpdate(
+        hashUpdate(key, normalized),
         context,
-        callContext -> router.callWorkflow(UPDATE, key, normalized, callContext),
+        (callContext, _) -> router.callWorkflow(UPDATE, key, normalized, callContext),
         response -> hasReachedStage(response.getStageValue(), normalized.getWaitPolicy()));
   }
 
@@ -120,14 +135,43 @@ public final class UpdateCalls {
         .getOperationsBuilder(1)
         .setUpdateWorkflow(
             MultiOperationErrors.runUpdate(() -> normalizeUpdateOfStart(update, key)));
-    WaitPolicy policy = normalized.getOperations(1).getUpdateWorkflow().getWaitPolicy();
+    UpdateWorkflowExecutionRequest normalizedUpdate =
+        normalized.getOperations(1).getUpdateWorkflow();
+    WaitPolicy policy = normalizedUpdate.getWaitPolicy();
     QueueKey queue = QueueKey.forWorkflowTasks(key.namespaceId(), start.getTaskQueue().getName());
+    return sendUpdate(
+        hashUpdate(key, normalizedUpdate),
+        context,
+        // A repeat adds no task to the backlog, which is what delays its update.
+        (callContext, isAdmitted) ->
+            isAdmitted
+                ? router.callWorkflow(UPDATE_WITH_START, key, normalized.build(), callContext)
+                : router.sendStart(UPDATE_WITH_START, key, normalized.build(), callContext, queue),
+        response ->
+            hasReachedStage(response.getResponses(1).getUpdateWorkflow().getStageValue(), policy));
+  }
+
+  /** Passes to {@code call} whether an earlier call at this node has admitted the update. */
+  private <R> CompletableFuture<R> sendUpdate(
+      long keyHash,
+      CallContext context,
+      BiFunction<CallContext, Boolean, CompletableFuture<R>> call,
+      Predicate<R> hasReachedStage) {
     return awaitStage(
         context,
         callContext ->
-            router.sendStart(UPDATE_WITH_START, key, normalized.build(), callContext, queue),
-        response ->
-            hasReachedStage(response.getResponses(1).getUpdateWorkflow().getStageValue(), policy));
+            (admittedUpdates.containsKey(keyHash)
+                    ? repeatCall(callContext, repeatContext -> call.apply(repeatContext, true))
+                    : call.apply(callContext, false))
+                .thenApply(
+                    response -> {
+                      admittedUpdates.remove(keyHash);
+                      if (!hasReachedStage.test(response)) {
+                        admittedUpdates.put(keyHash, true);
+                      }
+                      return response;
+                    }),
+        hasReachedStage);
   }
 
   /**
@@ -148,7 +192,7 @@ public final class UpdateCalls {
             response ->
                 hasReachedStage.test(response) || context.isCancelled()
                     ? completedFuture(response)
-                    : repeatCall(context, call))
+                    : repeatCall(extendPastDeadline(context), call))
         .thenApply(
             response -> {
               if (!hasReachedStage.test(response) && context.getRemainingTime().isZero()) {
@@ -163,7 +207,7 @@ public final class UpdateCalls {
   /** The first call has admitted the update, so a refusal must not claim that it had no effect. */
   private <R> CompletableFuture<R> repeatCall(
       CallContext context, Function<CallContext, CompletableFuture<R>> call) {
-    return completedFuture(extendPastDeadline(context))
+    return completedFuture(context)
         .thenCompose(call)
         .exceptionally(
             failure -> {
@@ -181,6 +225,14 @@ public final class UpdateCalls {
     context.addCancellationListener(extended::cancelCall);
     extended.setClientProbe(context::probeClient);
     return extended;
+  }
+
+  private static long hashUpdate(WorkflowKey key, UpdateWorkflowExecutionRequest request) {
+    Hasher hasher = Fingerprints.putString(Fingerprints.createHasher(), key.namespaceId());
+    Fingerprints.putString(hasher, key.workflowId());
+    return Fingerprints.putString(hasher, request.getRequest().getMeta().getUpdateId())
+        .hash()
+        .asLong();
   }
 
   private static boolean hasReachedStage(int stageValue, WaitPolicy policy) {

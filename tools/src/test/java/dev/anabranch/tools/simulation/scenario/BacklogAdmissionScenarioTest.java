@@ -8,6 +8,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.matching.IntervalMean;
 import io.temporal.api.common.v1.ActivityType;
+import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
 import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -35,21 +37,64 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
   @ParameterizedTest
   @EnumSource
   void refusesStartsOnlyOnTheQueueWithABacklog(StartKind kind) {
-    east.getNodes().getFirst().getMachine().setUtilization(1);
-    for (int index = 0; index < 40; index++) {
-      ManualTasks.startWorkflow(scenario, "waiting-" + index, "backlogged");
-    }
-    scenario.runFor(Duration.ofSeconds(2));
-    for (int index = 0; index < 20; index++) {
-      ManualTasks.completeTask(east.getClient(), "backlogged", List.of());
-    }
-    scenario.runFor(IntervalMean.INTERVAL);
+    startWaitingWorkflows();
+    completeDelayedTasks();
 
     // A node admits 5 starts per second whatever the delay.
     assertThat(collectFailureCodes(kind, "backlogged"))
         .hasSize(START_COUNT - 5)
         .containsOnly(Code.RESOURCE_EXHAUSTED);
     assertThat(collectFailureCodes(kind, "idle")).isEmpty();
+  }
+
+  @Test
+  void admitsTheRepeatOfAnUpdateWithStartThatAwaitsAWorker() {
+    startWaitingWorkflows();
+    var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    ExecuteMultiOperationRequest request = createUpdateWithStart("admitted", "backlogged");
+    var firstCall = east.getClient().getChannel().call(method, request, Duration.ofMinutes(1));
+    assertThat(
+            scenario
+                .getScheduler()
+                .awaitResult(firstCall)
+                .getResponses(1)
+                .getUpdateWorkflow()
+                .getStage())
+        .isEqualTo(
+            UpdateWorkflowExecutionLifecycleStage
+                .UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ADMITTED);
+    completeDelayedTasks();
+
+    // The node's 5 starts per second cannot cover them.
+    var repeats = sendCalls(START_COUNT, method, request);
+    scenario.runFor(Duration.ofMillis(200));
+
+    assertThat(repeats).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(collectFailureCodes(StartKind.UPDATE_WITH_START, "backlogged")).isNotEmpty();
+  }
+
+  private void startWaitingWorkflows() {
+    east.getNodes().getFirst().getMachine().setUtilization(1);
+    for (int index = 0; index < 40; index++) {
+      ManualTasks.startWorkflow(scenario, "waiting-" + index, "backlogged");
+    }
+    scenario.runFor(Duration.ofSeconds(2));
+  }
+
+  private void completeDelayedTasks() {
+    for (int index = 0; index < 20; index++) {
+      ManualTasks.completeTask(east.getClient(), "backlogged", List.of());
+    }
+    scenario.runFor(IntervalMean.INTERVAL);
+  }
+
+  private ExecuteMultiOperationRequest createUpdateWithStart(String id, String queueName) {
+    var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request
+        .addOperationsBuilder()
+        .setStartWorkflow(createStart(id, 1).setTaskQueue(Runs.toNormalQueue(queueName)));
+    request.addOperationsBuilder().setUpdateWorkflow(requests.createUpdate(id, "amend"));
+    return request.build();
   }
 
   private List<Code> collectFailureCodes(StartKind kind, String queueName) {
@@ -68,12 +113,10 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
     var start = createStart(id, 1).setTaskQueue(Runs.toNormalQueue(queueName)).build();
     return switch (kind) {
       case WORKFLOW -> sendCall(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
-      case UPDATE_WITH_START -> {
-        var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
-        request.addOperationsBuilder().setStartWorkflow(start);
-        request.addOperationsBuilder().setUpdateWorkflow(requests.createUpdate(id, "amend"));
-        yield sendCall(WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request.build());
-      }
+      case UPDATE_WITH_START ->
+          sendCall(
+              WorkflowServiceGrpc.getExecuteMultiOperationMethod(),
+              createUpdateWithStart(id, queueName));
       case STANDALONE_ACTIVITY ->
           sendCall(
               WorkflowServiceGrpc.getStartActivityExecutionMethod(),
