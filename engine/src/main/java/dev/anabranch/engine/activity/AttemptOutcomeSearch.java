@@ -1,14 +1,14 @@
 package dev.anabranch.engine.activity;
 
-import dev.anabranch.protocol.transition.StepReceipt;
-import dev.anabranch.protocol.transition.CompletedStep;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.engine.history.TransitionIds;
 import com.google.protobuf.Message;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;

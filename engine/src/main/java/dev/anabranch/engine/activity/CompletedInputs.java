@@ -1,17 +1,18 @@
 package dev.anabranch.engine.activity;
 
-import java.util.Comparator;
-import java.util.Collections;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.CompletedInput;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
+import java.util.Collections;
+import java.util.Comparator;
 
 /**
- * The input keys of a branch's recent steps, the lost results that its earlier steps have used, and a bound on those that it no longer lists. They are part of the fold, so no site can salvage one result twice by input, in
- * whatever order it receives the branches.
+ * The input keys of a branch's recent steps, the lost results that its earlier steps have used, and
+ * a bound on those that it no longer lists. They are part of the fold, so no site can salvage one
+ * result twice by input, in whatever order it receives the branches.
  */
 public final class CompletedInputs {
   public static final int MAX_COUNT = 256;

@@ -46,9 +46,18 @@ public final class CancelHandler {
 
   /** Returns whether the start of {@code run} rolled back, and the current run has its chain. */
   public static boolean isLostRunOfCurrentChain(Decision decision, RunState run) {
-    return RollbackTermination.LOST_START.matchesEvent(run.getCloseEvent())
+    InputReceipt receipt = InputIds.createChainReceipt("", run);
+    InputReceipt receiptBeforeResets =
+        receipt.toBuilder().setStartRequestId(run.getOrigin().getFirstRequestId()).build();
+    return isLostRun(run)
         && decision.hasRun()
-        && InputIds.isForRun(InputIds.createChainReceipt("", run), decision.getRun());
+        && (InputIds.isForRun(receipt, decision.getRun())
+            || InputIds.isForRun(receiptBeforeResets, decision.getRun()));
+  }
+
+  /** Returns whether the start of {@code run} rolled back. */
+  public static boolean isLostRun(RunState run) {
+    return RollbackTermination.LOST_START.matchesEvent(run.getCloseEvent());
   }
 
   /** The request takes effect if the close of {@code run} rolls back, or if a signal reopens it. */

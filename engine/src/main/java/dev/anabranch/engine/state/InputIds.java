@@ -122,7 +122,9 @@ public final class InputIds {
     String requestId = receipt.getStartRequestId();
     boolean isSameChain =
         Runs.getFirstRunId(run).equals(receipt.getFirstRunId())
-            || (!requestId.isEmpty() && requestId.equals(run.getOrigin().getRequestId()));
+            || (!requestId.isEmpty()
+                && (requestId.equals(run.getOrigin().getRequestId())
+                    || requestId.equals(run.getOrigin().getFirstRequestId())));
     return isSameChain
         && (receipt.getRunId().isEmpty() || receipt.getRunId().equals(run.getRunId()));
   }

@@ -1,9 +1,5 @@
 package dev.anabranch.server.workflow;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.anabranch.server.store.WorkflowRows;
-import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.history.Branch;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +9,8 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.activity.AttemptOutcomeSearch;
 import dev.anabranch.engine.activity.MultiSiteSteps;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.ApiException;
@@ -21,6 +19,7 @@ import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledRequest;
@@ -28,6 +27,7 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** Serves workers' reports on activities. */

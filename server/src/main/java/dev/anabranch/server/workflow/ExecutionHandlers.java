@@ -230,6 +230,11 @@ final class ExecutionHandlers {
                       } else if (Runs.isOpen(run) || update.hasInput(inputId)) {
                         CancelHandler.requestCancel(
                             update.getDecision(), request, update.hasInput(inputId));
+                      } else if (CancelHandler.isLostRun(run) && update.mayHavePendingInputs()) {
+                        throw new ApiException(
+                            Code.UNAVAILABLE,
+                            "The start of run %s has rolled back, and inputs that can start it again await their re-injection."
+                                .formatted(run.getRunId()));
                       } else {
                         CancelHandler.recordCancelOfClosedRun(update.getDecision(), request, run);
                       }

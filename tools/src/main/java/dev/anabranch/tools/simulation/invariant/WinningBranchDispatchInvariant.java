@@ -1,7 +1,5 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
-import java.util.Optional;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +13,7 @@ import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.TransitionLedger;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -23,6 +22,7 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -111,7 +111,8 @@ final class WinningBranchDispatchInvariant implements Invariant {
 
   /**
    * A branch that won at the answering site during the call ends the token's attempt with this
-   * result, or has salvaged it from a branch that does. The call itself or an earlier one has stored it. A by-ID token names no attempt.
+   * result, or has salvaged it from a branch that does. The call itself or an earlier one has
+   * stored it. A by-ID token names no attempt.
    */
   private void checkResultIsStored(CallRecord call, RespondActivityTaskCompletedRequest request) {
     TaskToken token = PartitionRows.parseRow(TaskToken.parser(), request.getTaskToken());

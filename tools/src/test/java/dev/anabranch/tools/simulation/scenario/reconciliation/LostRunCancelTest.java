@@ -48,6 +48,29 @@ class LostRunCancelTest extends PaymentFixture {
   }
 
   @Test
+  void cancelOfALostStartReachesItsRetryAfterAReset() {
+    var start = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    east.holdReplication();
+    String lostRunId =
+        east.getClient()
+            .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start)
+            .getRunId();
+    central.getClient().failOverByForce();
+    central.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    issueCommand(central, WORKFLOW_ID);
+    central
+        .getClient()
+        .call(
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            scenario.getRequests().createReset(RequestFactory.createExecution(WORKFLOW_ID, ""), 5));
+    finishScenario();
+
+    cancelRun(lostRunId);
+
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  @Test
   void cancelOfALostStartSparesAnotherChain() {
     east.holdReplication();
     String lostRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);

@@ -3,7 +3,6 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
@@ -16,7 +15,6 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps and retried requests that several losing branches contain. */
 class RepeatedForkTest extends HeldInputFixture {
@@ -104,6 +102,35 @@ class RepeatedForkTest extends HeldInputFixture {
     assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED))
         .hasSize(1);
     assertThat(getStatus(west).getDroppedInputCount()).isZero();
+  }
+
+  @Test
+  void cancelOfALostRunWaitsForTheReinjectionOfItsStart() {
+    runUpdate();
+    completeWorkflow(east, WORKFLOW_ID);
+    var start =
+        scenario
+            .getRequests()
+            .createSignalWithStart(WORKFLOW_ID, Payloads.getDefaultInstance(), "open");
+    var cancel = scenario.getRequests().createCancel(WORKFLOW_ID).toBuilder();
+    cancel
+        .getWorkflowExecutionBuilder()
+        .setRunId(
+            east.getClient()
+                .call(WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(), start)
+                .getRunId());
+    forkAndHeal();
+    var method = WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod();
+
+    assertThat(
+            catchApiException(() -> central.getClient().callOnce(method, cancel.build())).getCode())
+        .isEqualTo(Code.UNAVAILABLE);
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    central.getClient().call(method, cancel.build());
+
+    assertThat(getEvents(central, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED))
+        .hasSize(1);
+    finishScenario();
   }
 
   @Test
