@@ -54,7 +54,10 @@ public final class WorkflowRouter {
   /** A Core client retries for 10 s, and each retry waits anew. This lets it survive two cuts. */
   private static final Duration MAX_CORE_WAIT = Duration.ofSeconds(4);
 
-  private static final Duration MIN_CORE_WAIT = Duration.ofSeconds(1);
+  /** Go and Java retry for 60 s. After three cuts, over 20 s of an update's deadline remain. */
+  private static final Duration MAX_CLIENT_WAIT = Duration.ofSeconds(10);
+
+  private static final Duration MIN_CLIENT_WAIT = Duration.ofSeconds(1);
 
   /** A live site answers within this time, also while it hands a namespace over. */
   private static final Duration MIN_RELAY_TIME = Duration.ofSeconds(1);
@@ -386,15 +389,16 @@ public final class WorkflowRouter {
     private Duration getWaitTime() {
       Duration waitTime = context.limitWaitTime(method.maxWait());
       // An update fails at a shorter deadline, and a repeated wait would restart that deadline.
-      if (!context.getHeaders().hasCoreClient()
+      if (context.isServerCall()
           || method.equals(WorkflowMethods.QUERY)
           || (!method.kind().isRead()
               && context.getRemainingTime().compareTo(method.maxWait()) <= 0)) {
         return waitTime;
       }
+      Duration maxWait = context.getHeaders().hasCoreClient() ? MAX_CORE_WAIT : MAX_CLIENT_WAIT;
       Duration remainingTime =
-          MAX_CORE_WAIT.minusNanos(runtime.getClock().getMonotonicNanos() - startNanos);
-      return Comparators.min(waitTime, Comparators.max(remainingTime, MIN_CORE_WAIT));
+          maxWait.minusNanos(runtime.getClock().getMonotonicNanos() - startNanos);
+      return Comparators.min(waitTime, Comparators.max(remainingTime, MIN_CLIENT_WAIT));
     }
 
     private EventLoop getLoop() {

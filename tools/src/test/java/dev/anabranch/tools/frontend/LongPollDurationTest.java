@@ -32,7 +32,8 @@ class LongPollDurationTest {
     "temporal-python, 70, 4",
     "temporal-python, 15, 4",
     "temporal-typescript, 70, 4",
-    "temporal-go, 70, 20"
+    "temporal-go, 70, 10",
+    "temporal-java, 70, 10"
   })
   void waitForAResultEndsWithoutEvents(String sdkName, long timeoutSeconds, long expectedSeconds) {
     var request =
@@ -54,7 +55,7 @@ class LongPollDurationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"temporal-python, 4", "temporal-go, 20"})
+  @CsvSource({"temporal-python, 4", "temporal-go, 10"})
   void waitForAnUpdateEndsWithoutAnOutcome(String sdkName, long expectedSeconds) {
     var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "book");
 
@@ -84,9 +85,6 @@ class LongPollDurationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each retry waits for 20 s anew, and the SDK's deadline covers all attempts",
-      withExceptions = AssertionError.class)
   void waitThatThreeRestartsInterruptEndsWithinTheDeadline() {
     long deadlineSeconds = 60;
     int attemptCount = 4;
