@@ -7,7 +7,7 @@
   remaining one (`PurgeCandidates`). A rebuild keeps the runs that differ between the two branches, without payloads (`ChangedRuns`).
   A truncation does likewise, and no longer loads all late signals. No row changes, and three sites that release 0.2.0 had crashed restarted with the fix and served the workflow.
 - **Tests.** `StoredWorkScenarioTest.purgeHoldsFewOfTheRetainedRuns` and `rebuildHoldsFewOfTheRetainedRuns` count live objects during the scan.
-- **Cost.** A rebuild of several runs takes two more reads. Each purge still reads all run rows of its ID.
+- **Cost.** A rebuild of several runs takes two more reads.
 
 ## A rebuild that changes many runs
 
@@ -23,7 +23,17 @@
   A workflow ID that ended runs faster than that scan took delayed the partition's other purges without a bound.
 - **Fix.** A purge serves all deletions that have settled, and removes their requests.
 - **Test.** `deletionsThatHaveSettledShareOnePurge`.
-- **Still open.** One purge still reads all run rows, paced and in bounded memory. `purgeReadsFewOfTheRetainedRuns` is expected to fail. The rows are keyed by run ID,
-  so nothing else finds the oldest run.
+
+## Each purge read all runs
+
+- **Symptom.** One deletion among 300 runs read 300 run rows.
+- **Cause.** The rows are keyed by run ID, so only a scan found the oldest run.
+- **Fix.** `OldestRunScan` follows the winning branch from the purge boundary, run by run, up to the first that remains. `PurgePlan` decides from those rows as before.
+- **Rejected.** An index of runs by their first transition. Existing data would need a backfill.
+- **Tests.** `purgeReadsFewOfTheRetainedRuns`, which was expected to fail, and `PurgeOrderScenarioTest`. A temporary build computed both plans in 1,385 purges.
+  The boundary differed in 16, in which the full scan kept the old one, and at an equal boundary the new plan freed no row that the full scan kept.
+- **Cost.** Each deleted run takes a read of its first transition. A deletion that does not move the boundary gets its own purge.
+- **Still open.** A purge reads all run rows, paced and in bounded memory, if it passes a losing branch or a run that was current when it was deleted, or while
+  inputs are kept for a site that is behind the log. `purgeAfterThatOfACurrentRunReadsFewOfTheRetainedRuns` is expected to fail.
 
 With these fixes, the reproducer's rollback passed with 11,000 runs of 1 MB and heaps of 1 GiB. Its retention trigger was not run at that size.

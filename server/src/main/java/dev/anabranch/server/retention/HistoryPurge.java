@@ -92,21 +92,24 @@ final class HistoryPurge {
     }
     settledId = findLastSettledId(entry.getTree().getWinningTipId());
     WorkflowSnapshot snapshot = entry.createSnapshot();
-    PurgeCandidates candidates = new PurgeCandidates(snapshot, settledId);
     return entry
         .awaitCommit()
+        .thenCompose(_ -> new OldestRunScan(store, snapshot, settledId).findPlan(requestId))
         .thenCompose(
-            _ ->
-                RunRecordScan.visitRuns(
-                    store, key, store.getPacer()::acquirePermit, candidates::addRun))
-        .thenApply(_ -> candidates.createPlan())
+            plan -> plan.isPresent() ? completedFuture(plan.get()) : planFromAllRuns(snapshot))
         .thenCompose(
             plan -> purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId())));
   }
 
+  private CompletableFuture<PurgePlan> planFromAllRuns(WorkflowSnapshot snapshot) {
+    PurgeCandidates candidates = new PurgeCandidates(snapshot, settledId);
+    return RunRecordScan.visitRuns(store, key, store.getPacer()::acquirePermit, candidates::addRun)
+        .thenApply(_ -> candidates.createPlan());
+  }
+
   /**
-   * Returns the last ID up to {@code tipId} that is as settled as {@code settledId}. A purge reads
-   * all run rows, so it serves all the deletions that it can.
+   * Returns the last ID up to {@code tipId} that is as settled as {@code settledId}. A purge can
+   * read all run rows, so it serves all the deletions that it can.
    */
   private TransitionId findLastSettledId(TransitionId tipId) {
     AcknowledgementState requiredState = settlements.apply(settledId);

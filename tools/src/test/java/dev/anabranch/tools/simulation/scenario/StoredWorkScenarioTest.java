@@ -52,6 +52,8 @@ final class StoredWorkScenarioTest extends MemoryFixture {
 
   @Test
   void purgeHoldsFewOfTheRetainedRuns() {
+    // The next purge then reads all run rows.
+    purgeCurrentRun();
     List<WorkflowExecution> runs = createRuns();
     List<Long> memoCounts = sampleMemosInRunScans();
 
@@ -80,9 +82,6 @@ final class StoredWorkScenarioTest extends MemoryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A purge reads the rows of all runs that the workflow ID retains",
-      withExceptions = AssertionError.class)
   void purgeReadsFewOfTheRetainedRuns() {
     List<WorkflowExecution> runs = createRuns();
     int[] scannedRowCount = countScannedRunRows();
@@ -91,6 +90,15 @@ final class StoredWorkScenarioTest extends MemoryFixture {
     scenario.waitUntil("the purge", () -> countRows(PartitionTable.RUN) == RUN_COUNT - 2);
 
     assertThat(scannedRowCount[0]).isLessThan(RUN_COUNT / 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No row names the successor of a run that was current when it was deleted",
+      withExceptions = AssertionError.class)
+  void purgeAfterThatOfACurrentRunReadsFewOfTheRetainedRuns() {
+    purgeCurrentRun();
+    purgeReadsFewOfTheRetainedRuns();
   }
 
   @Test
@@ -316,6 +324,11 @@ final class StoredWorkScenarioTest extends MemoryFixture {
     }
     scenario.awaitReplication();
     return runs;
+  }
+
+  private void purgeCurrentRun() {
+    deleteRun(startWorkflow(createStart(WORKFLOW_ID, 1)));
+    scenario.waitUntil("the purge", () -> countRows(PartitionTable.PURGE) == 0);
   }
 
   private void deleteRun(WorkflowExecution run) {
