@@ -96,7 +96,8 @@ public final class ResetHandler {
         request.getRequestId(),
         request.getReason(),
         listExcludedUpdateIds(decision, request, base, skippedEvents),
-        createBacklog(request, base, inheritedCount));
+        createBacklog(request, base, inheritedCount),
+        /* canScheduleTask= */ false);
     reapplyEvents(decision, request, skippedEvents);
     for (PostResetOperation operation : request.getPostResetOperationsList()) {
       var update = operation.getUpdateWorkflowOptions();
@@ -228,6 +229,7 @@ public final class ResetHandler {
       reapplyEvents(decision, ResetWorkflowExecutionRequest.getDefaultInstance(), events);
       return;
     }
+    inheritedCount = includeUnhandledOutcomes(events, inheritedCount);
     beginRun(
         decision,
         run,
@@ -236,11 +238,33 @@ public final class ResetHandler {
         run.getOrigin().getRequestId(),
         reason,
         /* excludedUpdateIds= */ List.of(),
-        createEmptyBacklog(events));
+        createEmptyBacklog(events),
+        /* canScheduleTask= */ true);
     reapplyEvents(
         decision,
         ResetWorkflowExecutionRequest.getDefaultInstance(),
         events.subList(inheritedCount, events.size()));
+  }
+
+  /**
+   * Returns the number of events to copy. If the task that ends at {@code taskEventId} never
+   * completed, later outcomes belong to commands that will not be repeated, and are copied too.
+   */
+  private static int includeUnhandledOutcomes(List<HistoryEvent> events, int taskEventId) {
+    int inheritedCount = taskEventId;
+    // The last event closes the run.
+    for (int index = taskEventId; index < events.size() - 1; index++) {
+      HistoryEvent event = events.get(index);
+      if (event.hasWorkflowTaskCompletedEventAttributes()) {
+        return taskEventId;
+      }
+      if (!isReapplied(ResetWorkflowExecutionRequest.getDefaultInstance(), event)
+          && !event.hasWorkflowTaskFailedEventAttributes()
+          && !event.hasWorkflowTaskTimedOutEventAttributes()) {
+        inheritedCount = index + 1;
+      }
+    }
+    return inheritedCount;
   }
 
   /** Starts a copy of the current run, which closed during its start delay. The delay continues. */
@@ -297,7 +321,8 @@ public final class ResetHandler {
       String requestId,
       String reason,
       @Nullable List<String> excludedUpdateIds,
-      SignalBacklog backlog) {
+      SignalBacklog backlog,
+      boolean canScheduleTask) {
     if (Suspensions.isSuspended(decision.getState())
         || Suspensions.isSuspended(decision.getState(), Suspensions.getStartId(baseRun))) {
       throw new ApiException(
@@ -324,6 +349,9 @@ public final class ResetHandler {
     decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
     for (HistoryEvent event : inheritedEvents) {
       decision.appendRecord(TransitionRecord.newBuilder().setInheritedEvent(event));
+    }
+    if (canScheduleTask && !decision.getRun().hasWorkflowTask()) {
+      WorkflowTaskScheduler.scheduleTask(decision);
     }
     failInheritedTask(decision, inheritedEvents, reason);
     ParentClosePolicies.closeChildrenExceptPending(decision, abandonedChildren);
