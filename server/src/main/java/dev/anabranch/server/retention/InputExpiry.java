@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -20,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Deletes the IDs of one workflow's inputs before {@code boundaryId}, in paced slices. That of an
- * undelivered late signal stays.
+ * undelivered late signal stays. So does that of an input which has rolled back: a backup of any
+ * age can hold it as late or stranded, and the restored site must learn that it is accounted for.
  */
 record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId) {
   private static final int SLICE_SIZE = 256;
@@ -53,13 +55,15 @@ record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId
 
   private Slice readSlice(KeyValueReader reader, byte[] startKey) {
     Slice slice = new Slice();
+    WorkflowRows rows = new WorkflowRows(reader, key);
+    Branch winner = rows.readTree().getWinningBranch();
     reader.scan(
         startKey,
         PartitionTable.INPUT.startKey(key).buildPrefixEnd(),
         (rowKey, value) -> {
           InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
           if (TransitionIds.isAfter(boundaryId, occurrence.getTransitionId())) {
-            addExpiredKeys(new WorkflowRows(reader, key), rowKey, occurrence, slice);
+            addExpiredKeys(rows, winner, rowKey, occurrence, slice);
           }
           slice.lastKey = rowKey;
           return ++slice.rowCount < SLICE_SIZE;
@@ -68,15 +72,19 @@ record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId
   }
 
   private void addExpiredKeys(
-      WorkflowRows rows, byte[] rowKey, InputOccurrence occurrence, Slice slice) {
+      WorkflowRows rows, Branch winner, byte[] rowKey, InputOccurrence occurrence, Slice slice) {
+    String inputId = rows.parseInputId(rowKey);
     if (occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
-      String inputId = rows.parseInputId(rowKey);
-      if (LateSignals.outlivesPurge(
-          rows, inputId, rows.readTree().getWinningBranch(), boundaryId)) {
+      if (LateSignals.outlivesPurge(rows, inputId, winner, boundaryId)) {
         return;
       }
       slice.expiredKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
     }
-    slice.expiredKeys.add(rowKey);
+    boolean hasRolledBack =
+        rows.readInputOccurrences(inputId).stream()
+            .anyMatch(other -> other.getReinjected() || !winner.contains(other.getTransitionId()));
+    if (!hasRolledBack) {
+      slice.expiredKeys.add(rowKey);
+    }
   }
 }

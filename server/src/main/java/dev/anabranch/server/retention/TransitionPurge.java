@@ -7,6 +7,7 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -105,7 +106,7 @@ record TransitionPurge(
     boolean isWinning = winner.contains(transition.getId());
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       String inputId = input.getReceipt().getInputId();
-      if (!isWinning) {
+      if (!isWinning && !isOnlyRecordOfRollback(rows, inputId)) {
         page.rowKeys.add(
             WorkflowRows.getInputKey(
                 key, inputId, InputLookup.createOccurrence(transition, input)));
@@ -122,5 +123,12 @@ record TransitionPurge(
         page.hasDroppedInput |= row != null && DroppedInputDeletions.isDropped(rows, row);
       }
     }
+  }
+
+  /** See {@link InputExpiry}. A retry that the winner has accepted does not show the rollback. */
+  private boolean isOnlyRecordOfRollback(WorkflowRows rows, String inputId) {
+    return InputIds.isSignalOrMessage(inputId)
+        && rows.readInputOccurrences(inputId).stream()
+            .noneMatch(other -> other.getReinjected() && winner.contains(other.getTransitionId()));
   }
 }

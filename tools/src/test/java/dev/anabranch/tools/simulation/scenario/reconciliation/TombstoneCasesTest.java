@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sites reclaim tombstones at different times, and still agree on what follows them. */
 class TombstoneCasesTest extends ThreeSiteFixture {
@@ -155,6 +156,59 @@ class TombstoneCasesTest extends ThreeSiteFixture {
     assertThat(listRollbacks(west)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredSiteDoesNotReinjectASignalOfADeletedRunAgain(
+      boolean isRetried, @TempDir Path directory) throws IOException {
+    String runId = startReplicated(AWAIT_RELEASE);
+    NetworkFault cut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("east")));
+    var stranded = east.getClient().signalWorkflow(WORKFLOW_ID, "stranded");
+    SimulatedBackup backup = new SimulatedBackup(directory);
+    backup.downloadFiles(east.getClient(), SimulatedBackup.openBackup(east.getClient()));
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    if (isRetried) {
+      central.getClient().sendSignal(stranded);
+    }
+    cut.heal();
+    finishScenario();
+    assertThat(getSignals(central)).contains(stranded.getRequestId());
+    replaceRunAndAwaitExpiry(runId);
+
+    backup.restoreSite(east, SHORT_RETENTION, false);
+    scenario.runFor(Duration.ofSeconds(30));
+    east.getClient().failOverGracefully();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(getSignals(east)).isEmpty();
+    assertThat(getStatus(east).getPendingInputCount()).isZero();
+  }
+
+  @Test
+  void restoredSiteDoesNotListADeliveredSignalAsLate(@TempDir Path directory) throws IOException {
+    String firstRunId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    String requestId = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    finishScenario();
+    assertThat(listLateSignalIds(west)).hasSize(1);
+    SimulatedBackup backup = new SimulatedBackup(directory);
+    backup.downloadFiles(west.getClient(), SimulatedBackup.openBackup(west.getClient()));
+    deliverSignal(central, requestId);
+    deleteRun(central, firstRunId);
+    replaceRunAndAwaitExpiry(getCurrentRunId(central));
+
+    backup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(Duration.ofSeconds(30));
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(listLateSignalIds(site)).as(site.getName()).isEmpty();
+    }
+    assertThat(countRows(central, PartitionTable.LATE_SIGNAL)).isZero();
+  }
+
   @Test
   void restoredSiteKeepsTheStartsThatOnlyItsBackupHas(@TempDir Path directory) throws IOException {
     String runId = startReplicated(AWAIT_RELEASE);
@@ -256,6 +310,12 @@ class TombstoneCasesTest extends ThreeSiteFixture {
     scenario.waitUntil("the snapshot", () -> countRows(west, PartitionTable.TRANSITION) == 16);
 
     assertThat(Collections.max(pageSizes)).isBetween(500_000, 1_500_000);
+  }
+
+  private void replaceRunAndAwaitExpiry(String runId) {
+    deleteRun(central, runId);
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(TOMBSTONE_RETENTION.multipliedBy(3));
   }
 
   private void reclaimTombstoneOnlyAt(SimulatedSite site) {
