@@ -29,7 +29,10 @@ public final class UpdateApplier {
         run,
         updateId,
         update -> {
-          update.setRequest(admitted.getRequest()).setAdmissionVersion(failoverVersion);
+          update
+              .setRequest(admitted.getRequest())
+              .setAdmissionVersion(failoverVersion)
+              .setNamesRun(admitted.getNamesRun());
           return admitted.hasReinjection()
               ? update.setReinjection(admitted.getReinjection())
               : update;
@@ -53,6 +56,7 @@ public final class UpdateApplier {
                 .clearRequest()
                 .clearDelivered()
                 .clearAdmissionVersion()
+                .clearNamesRun()
                 .clearReinjection()
                 .setAcceptedEventId(event.getEventId()));
   }

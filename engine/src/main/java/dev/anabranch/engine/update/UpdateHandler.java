@@ -61,10 +61,16 @@ public final class UpdateHandler {
     }
     checkCapacity(run);
     SignalHandler.checkNotClosing(run);
+    boolean namesRun =
+        (!runId.isEmpty() || !request.getFirstExecutionRunId().isEmpty())
+            && decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
     appendAdmission(
         decision,
         TransitionRecord.newBuilder()
-            .setUpdateAdmitted(UpdateAdmitted.newBuilder().setRequest(request.getRequest())));
+            .setUpdateAdmitted(
+                UpdateAdmitted.newBuilder()
+                    .setRequest(request.getRequest())
+                    .setNamesRun(namesRun)));
   }
 
   /** Records that a client still awaits an update that an earlier failover version admitted. */
@@ -111,7 +117,10 @@ public final class UpdateHandler {
         TransitionRecord.newBuilder()
             .setInput(receipt)
             .setUpdateAdmitted(
-                UpdateAdmitted.newBuilder().setRequest(request).setReinjection(receipt)));
+                UpdateAdmitted.newBuilder()
+                    .setRequest(request)
+                    .setReinjection(receipt)
+                    .setNamesRun(receipt.getNamesRun())));
     return true;
   }
 
@@ -186,7 +195,10 @@ public final class UpdateHandler {
   }
 
   private static void readmitUpdate(Decision decision, PendingUpdate update) {
-    UpdateAdmitted.Builder admitted = UpdateAdmitted.newBuilder().setRequest(update.getRequest());
+    UpdateAdmitted.Builder admitted =
+        UpdateAdmitted.newBuilder()
+            .setRequest(update.getRequest())
+            .setNamesRun(update.getNamesRun());
     Fields.copyIfSet(update.getReinjection(), admitted::setReinjection);
     appendAdmission(decision, TransitionRecord.newBuilder().setUpdateAdmitted(admitted));
   }

@@ -137,7 +137,9 @@ public final class UpdateMessageHandler {
       if (!Updates.listInputIds(run, update.getUpdateId())
           .contains(update.getReinjection().getInputId())) {
         record.setInput(
-            InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run));
+            InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run)
+                .toBuilder()
+                .setNamesRun(update.getNamesRun()));
       }
     }
     decision.appendEvent(

@@ -4,12 +4,14 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.WorkflowRows;
+import io.temporal.api.update.v1.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -45,6 +47,10 @@ public final class InputLookup {
         && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
         && InputIds.isCancel(input.getReceipt().getInputId())) {
       occurrence.setRefusedOriginId(input.getReceipt().getOriginId());
+    }
+    Request update = Updates.findRequest(input.getEvent());
+    if (update != null) {
+      occurrence.setUpdate(RetriedUpdates.createDigest(input.getReceipt(), update));
     }
     if (input.getReceipt().hasStart() && !isReset) {
       String inputId = input.getReceipt().getInputId();

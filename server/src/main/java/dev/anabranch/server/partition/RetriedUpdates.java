@@ -1,18 +1,22 @@
 package dev.anabranch.server.partition;
 
+import com.google.common.hash.Hasher;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.UpdateDigest;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.update.v1.Request;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +43,7 @@ public final class RetriedUpdates {
         Updates.findRequest(input.getEvent()));
   }
 
-  /** Once a purge has freed either request, the update ID alone decides. */
+  /** Once a purge has freed either request, their digests decide, or else the update ID alone. */
   public static boolean hasAcceptedRetry(
       WorkflowRows rows,
       Branch winner,
@@ -51,6 +55,8 @@ public final class RetriedUpdates {
     }
     String updateId = inputId.substring(inputId.indexOf('/', InputIds.UPDATE_PREFIX.length()) + 1);
     HistoryTree tree = rows.readTree();
+    InputOccurrence dropped =
+        InputLookup.selectOccurrence(rows.readInputOccurrences(inputId), winner);
     for (String prefix : rows.listInputIdPrefixes(InputIds.UPDATE_PREFIX)) {
       List<InputOccurrence> occurrences = rows.readInputOccurrences(prefix + updateId);
       InputOccurrence last = InputLookup.selectOccurrence(occurrences, winner);
@@ -64,11 +70,40 @@ public final class RetriedUpdates {
                   || (isConcurrent && version < originId.getFailoverVersion());
       if (last != null
           && last.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED
+          && (dropped == null || canBeSameRequest(dropped, last))
           && isRetry(rows, last, updateId, isOtherAttempt, request)) {
         return true;
       }
     }
     return false;
+  }
+
+  static UpdateDigest createDigest(InputReceipt receipt, Request request) {
+    Hasher hasher =
+        Fingerprints.putString(Fingerprints.createHasher(), request.getInput().getName());
+    UpdateDigest.Builder digest =
+        UpdateDigest.newBuilder()
+            .setInputHash(
+                Fingerprints.putPayloads(hasher, request.getInput().getArgs()).hash().asLong())
+            .setNamesRun(receipt.getNamesRun());
+    for (String id : List.of(receipt.getFirstRunId(), receipt.getStartRequestId())) {
+      if (!id.isEmpty()) {
+        digest.addChainHashes(
+            Fingerprints.putString(Fingerprints.createHasher(), id).hash().asLong());
+      }
+    }
+    return digest.build();
+  }
+
+  /** A request that names a run reaches only that run's chain. */
+  private static boolean canBeSameRequest(InputOccurrence dropped, InputOccurrence accepted) {
+    UpdateDigest first = dropped.getUpdate();
+    UpdateDigest second = accepted.getUpdate();
+    return !dropped.hasUpdate()
+        || !accepted.hasUpdate()
+        || (first.getInputHash() == second.getInputHash()
+            && (!first.getNamesRun()
+                || !Collections.disjoint(first.getChainHashesList(), second.getChainHashesList())));
   }
 
   /** The copy of another update of the same version is no retry. */

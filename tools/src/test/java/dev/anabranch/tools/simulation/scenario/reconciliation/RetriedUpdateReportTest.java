@@ -83,6 +83,38 @@ class RetriedUpdateReportTest extends ThreeSiteFixture {
     assertThat(getStatus(west).getDroppedInputCount()).isOne();
   }
 
+  @Test
+  void otherUpdateWithTheSameIdLeavesItDroppedAfterAPurge() {
+    var otherUpdate = update.toBuilder();
+    otherUpdate.getRequestBuilder().getInputBuilder().setName("cancel");
+    sendUpdate(central, otherUpdate.build());
+    finishScenario();
+
+    deleteRun(central, "");
+    scenario.waitUntil("the purge", () -> countRows(west, PartitionTable.LATE_SIGNAL) == 0);
+
+    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_DROPPED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateThatNamesItsChainIsNoRetryOfAnEqualUpdateOfAnother(boolean namesFirstRun) {
+    central.holdReplication();
+    var boundUpdate = update.toBuilder();
+    if (namesFirstRun) {
+      boundUpdate.setFirstExecutionRunId(getCurrentRunId(central));
+    } else {
+      boundUpdate.getWorkflowExecutionBuilder().setRunId(getCurrentRunId(central));
+    }
+    sendUpdate(central, boundUpdate.build());
+    east.getClient().failOverByForce();
+    sendSignal(east, "fork");
+
+    finishScenario();
+
+    assertThat(getStatus(west).getDroppedInputCount()).isOne();
+  }
+
   private static void sendUpdate(SimulatedSite site, UpdateWorkflowExecutionRequest request) {
     site.getClient().call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request);
   }
