@@ -14,6 +14,4 @@
 - **Failed attempt.** Signals waited in the same way. Without a worker they then never reached the winning branch, which promise 3 requires: four cases of `RepeatedStepsTest` and
   `OrphanStepsTest` failed. A signal can therefore still precede a step that the winner has yet to schedule, and select [another path](leads-1-salvage-of-an-undone-result.md).
 - **Cost.** One more workflow task. Without a worker, such an input and those behind it are reported as `pending`.
-- **Remains.** The wait ends when the winner waits for a timer, because that can be the workflow's timeout for the same update.
-  `InputAfterStepsTest.updateWaitsForAStepBehindATimer` is an expected failure. With the Python SDK and a sleep between the steps, 15 of 15 updates were still dropped.
-  A fix needs the ID, duration and position of each timer that fired on the losing branch, which no row keeps. It was not built.
+- **Continued** in [An update overtook a timer](update-overtakes-a-timer.md).

@@ -48,7 +48,13 @@ public final class HeldInputs {
   /** Returns false if an input that stayed pending in {@code before} stays so in {@code after}. */
   public static boolean releasesInputs(WorkflowState before, WorkflowState after) {
     return (hasUndecidedUpdate(before) && !hasUndecidedUpdate(after))
-        || endsTask(before.getRun(), after.getRun());
+        || endsTask(before.getRun(), after.getRun())
+        || abandonsTimers(before.getRun(), after.getRun());
+  }
+
+  private static boolean abandonsTimers(RunState before, RunState after) {
+    return before.getTimersCount() > 0
+        && (!Runs.isOpen(after) || !after.getRunId().equals(before.getRunId()));
   }
 
   private static boolean endsTask(RunState before, RunState after) {

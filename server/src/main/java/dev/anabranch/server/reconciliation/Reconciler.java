@@ -142,8 +142,12 @@ final class Reconciler {
   }
 
   private void resumeAfterUpdates(StateChange change) {
-    if (change.cause() == StateChange.Cause.DECISION
-        && HeldInputs.releasesInputs(change.before(), change.after())) {
+    // A stranded tail can extend the winner of the active site, and end the task that inputs await.
+    boolean isAtActiveSite =
+        change.cause() == StateChange.Cause.DECISION
+            || (change.cause() == StateChange.Cause.REPLICATION
+                && store.getWriteGate().isWritable(change.key().namespaceId()));
+    if (isAtActiveSite && HeldInputs.releasesInputs(change.before(), change.after())) {
       WorkflowEntry entry = store.getCache().findEntry(change.key());
       if (entry == null || entry.getHead().getReconciling()) {
         dirtyWorkflows.enqueueWorkflow(change.key());

@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.HeldInputs;
+import dev.anabranch.engine.reconciliation.LostTimerWait;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,11 @@ final class Reinjection {
   private boolean hasRemainingRows;
   private @Nullable WorkflowInput firstRemainingInput;
   private boolean requiresHistory;
+
+  /** The last input of a {@link LostTimerScan}. What ends its wait also starts another pass. */
+  private @Nullable WorkflowInput scannedInput;
+
+  private boolean awaitsTimer;
 
   /** A switch that loses this transition adds rows that the pages read so far lack. */
   private TransitionId knownTipId;
@@ -204,6 +211,9 @@ final class Reinjection {
           entry.isQuarantined()
               || !store.getWriteGate().isWritable(key.namespaceId())
               || staysPending(entry, entry.getState(), absentInputs.getFirst());
+      if (!hasRemainingRows && requiresTimerScan(entry.getState(), absentInputs.getFirst())) {
+        return scanTimers(entry, absentInputs.getFirst());
+      }
     }
     CompletableFuture<Boolean> decision = completedFuture(false);
     if (!absentInputs.isEmpty() && !hasRemainingRows) {
@@ -248,6 +258,7 @@ final class Reinjection {
   private CompletableFuture<Boolean> restartPass(WorkflowEntry entry) {
     cursor = null;
     hasRemainingRows = false;
+    scannedInput = null;
     return entry.awaitCommit().thenApply(_ -> true);
   }
 
@@ -288,7 +299,27 @@ final class Reinjection {
       return HeldInputs.followsRefusedClose(state, input);
     }
     return TransitionIds.isAfter(input.getReceipt().getOriginId(), terminationOriginId)
-        && (entry.awaitsLostStep(state, input) || HeldInputs.awaitsWorker(state, input));
+        && (entry.awaitsLostStep(state, input)
+            || HeldInputs.awaitsWorker(state, input)
+            || (awaitsTimer && Objects.equals(input, scannedInput)));
+  }
+
+  private boolean requiresTimerScan(WorkflowState state, WorkflowInput input) {
+    return !precedesClose
+        && TransitionIds.isAfter(input.getReceipt().getOriginId(), terminationOriginId)
+        && LostTimerWait.canBePending(state.getRun(), input)
+        && !Objects.equals(input, scannedInput);
+  }
+
+  /** Completes with true, so that the page is processed again. */
+  private CompletableFuture<Boolean> scanTimers(WorkflowEntry entry, WorkflowInput input) {
+    return LostTimerScan.awaitsTimer(store, entry, input)
+        .thenApply(
+            isPending -> {
+              scannedInput = input;
+              awaitsTimer = isPending;
+              return true;
+            });
   }
 
   private boolean prepareRepetition(boolean requiresHistory) {
@@ -316,7 +347,8 @@ final class Reinjection {
         ReinjectionHandler.reopenForEarlierUpdates(decision, input, events);
       }
       update.salvageStepsBefore(input.getReceipt().getOriginId());
-      if (staysPending(entry, decision.getState(), input)) {
+      if (staysPending(entry, decision.getState(), input)
+          || requiresTimerScan(decision.getState(), input)) {
         return false;
       }
       InputDisposition disposition =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A re-injected input follows the lost outcomes that preceded it, if the winner reaches them. */
 class InputAfterStepsTest extends HeldInputFixture {
@@ -30,14 +30,7 @@ class InputAfterStepsTest extends HeldInputFixture {
       replicateHistory();
     }
     runTwoCharges();
-    if (isUpdate) {
-      runUpdate();
-    } else {
-      east.getClient()
-          .call(
-              WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
-              scenario.getRequests().createCancel(WORKFLOW_ID));
-    }
+    sendInput(isUpdate);
     central.getClient().failOverByForce();
     sendSignal(central, "fork");
     deliverTails();
@@ -84,6 +77,28 @@ class InputAfterStepsTest extends HeldInputFixture {
   }
 
   @Test
+  void cancelIsReleasedIfAReplicatedTransitionEndsTheAwaitedTask() {
+    sendSignal(east, "invoice");
+    deliverTails();
+    NetworkFault eastHold = east.holdReplication();
+    runTwoCharges();
+    sendInput(/* isUpdate= */ false);
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    scenario.runFor(Duration.ofSeconds(2));
+    central.holdReplication();
+    completeTask(central, pollWorkflowTask(central));
+    west.getClient().failOverByForce();
+    eastHold.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_PENDING);
+
+    deliverTails();
+
+    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
   void signalsAndResultsOfParallelStepsKeepTheirOrder() {
     scheduleCharges(east, "x", "y");
     replicateHistory();
@@ -106,28 +121,78 @@ class InputAfterStepsTest extends HeldInputFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A re-injected update does not wait for a timer that fired before it",
-      withExceptions = AssertionError.class)
   void updateWaitsForAStepBehindATimer() {
-    Command.Builder timer =
-        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER);
-    timer
-        .getStartTimerCommandAttributesBuilder()
-        .setTimerId("1")
-        .getStartToFireTimeoutBuilder()
-        .setSeconds(3);
     sendSignal(east, "invoice");
-    completeTask(east, pollWorkflowTask(east), timer.build());
+    completeTask(east, pollWorkflowTask(east), createTimer(3));
     scenario.runFor(Duration.ofSeconds(3));
     runTwoCharges();
     runUpdate();
     forkAndHeal();
 
-    completeTask(central, pollWorkflowTask(central), timer.build());
+    completeTask(central, pollWorkflowTask(central), createTimer(3));
     scenario.runFor(Duration.ofSeconds(4));
 
     takeBothStepsBeforeInput(central);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inputFollowsTheTasksOfTwoTimers(boolean isUpdate) {
+    strandInputAfterTimers(isUpdate, 3, 4);
+
+    for (int seconds : List.of(3, 4)) {
+      completeTask(central, pollWorkflowTask(central), createTimer(seconds));
+      scenario.runFor(Duration.ofSeconds(seconds));
+      assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_PENDING);
+    }
+    completeTask(central, pollWorkflowTask(central), createTimer(3));
+
+    assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
+  void updateDoesNotWaitForATimerThatHadNotFired() {
+    sendSignal(east, "invoice");
+    completeTask(east, pollWorkflowTask(east), createTimer(30));
+    scenario.runFor(Duration.ofSeconds(2));
+    runUpdate();
+    forkAndHeal();
+
+    completeTask(central, pollWorkflowTask(central), createTimer(30));
+
+    assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
+  void updateDoesNotWaitForATimerOfAnotherDuration() {
+    strandInputAfterTimers(/* isUpdate= */ true, 3);
+
+    completeTask(central, pollWorkflowTask(central), createTimer(30));
+
+    assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
+  void updateStopsWaitingIfABusyWinnerStartsNoTimer() {
+    strandInputAfterTimers(/* isUpdate= */ true, 3);
+    PollWorkflowTaskQueueResponse task = pollWorkflowTask(central);
+    sendSignal(central, "live");
+
+    completeTask(central, task);
+
+    assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
+  void signalBehindAnUpdateIsReleasedIfTheRunEndsDuringTheTimer() {
+    strandInputAfterTimers(/* isUpdate= */ true, 30);
+    completeTask(central, pollWorkflowTask(central), createTimer(30));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+
+    assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_DROPPED);
+    assertThat(listLateSignalIds(central)).hasSize(1);
   }
 
   @ParameterizedTest
@@ -151,6 +216,47 @@ class InputAfterStepsTest extends HeldInputFixture {
 
     assertThat(getSignals(central)).hasSize(isTerminatedAgain ? 2 : 1);
     assertThat(describeRun(central, "").hasCloseTime()).isEqualTo(isTerminatedAgain);
+  }
+
+  /** Strands a signal, the timers, the input and another signal, and lets them reach the winner. */
+  private void strandInputAfterTimers(boolean isUpdate, int... timerSeconds) {
+    sendSignal(east, "invoice");
+    for (int seconds : timerSeconds) {
+      completeTask(east, pollWorkflowTask(east), createTimer(seconds));
+      scenario.runFor(Duration.ofSeconds(seconds));
+    }
+    completeTask(east, pollWorkflowTask(east));
+    sendInput(isUpdate);
+    sendSignal(east, "note");
+    forkAndHeal();
+  }
+
+  private void sendInput(boolean isUpdate) {
+    if (isUpdate) {
+      runUpdate();
+    } else {
+      east.getClient()
+          .call(
+              WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+              scenario.getRequests().createCancel(WORKFLOW_ID));
+    }
+  }
+
+  /** Returns the outcome of the update or cancellation, which follows one signal. */
+  private InputOutcome readInputOutcome() {
+    scenario.runFor(Duration.ofSeconds(1));
+    return listInputOutcomes(central).get(1);
+  }
+
+  private static Command createTimer(int seconds) {
+    Command.Builder timer =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER);
+    timer
+        .getStartTimerCommandAttributesBuilder()
+        .setTimerId("1")
+        .getStartToFireTimeoutBuilder()
+        .setSeconds(seconds);
+    return timer.build();
   }
 
   private void runTwoCharges() {

@@ -1,0 +1,138 @@
+package dev.anabranch.engine.reconciliation;
+
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps an update or cancellation pending until the winner has handled the timers that its losing
+ * branch had handled before it. It compares the timers of one run on both branches, from the fork.
+ *
+ * <p>A timer that had not fired can be the workflow's timeout for that input, and causes no wait.
+ * Nor does any timer once the winner has started or ended one differently. Timers are matched by
+ * position and duration, because an SDK can derive their IDs from event IDs. Each lost timer is
+ * awaited once, and the tasks that can start one are counted, so the wait ends.
+ */
+public final class LostTimerWait {
+  private final RunState run;
+  private final BranchTimers loser = new BranchTimers();
+  private final BranchTimers winner = new BranchTimers();
+  private boolean hasDiverged;
+
+  /**
+   * The key of a timer is its position since the fork, or the negated ID of its Started event if
+   * that precedes the fork.
+   */
+  private static final class BranchTimers {
+    final List<Long> durationsMillis = new ArrayList<>();
+    final Map<Long, Long> keysByStartedEventId = new HashMap<>();
+    final Set<Long> unhandledKeys = new HashSet<>();
+    final Set<Long> handledKeys = new HashSet<>();
+    final Set<Long> canceledKeys = new HashSet<>();
+    int completedTaskCount;
+
+    long getKey(long startedEventId) {
+      return keysByStartedEventId.getOrDefault(startedEventId, -startedEventId);
+    }
+
+    void addEvent(HistoryEvent event) {
+      switch (event.getAttributesCase()) {
+        case TIMER_STARTED_EVENT_ATTRIBUTES -> {
+          keysByStartedEventId.put(event.getEventId(), (long) durationsMillis.size());
+          durationsMillis.add(
+              Times.toMillis(event.getTimerStartedEventAttributes().getStartToFireTimeout()));
+        }
+        case TIMER_FIRED_EVENT_ATTRIBUTES ->
+            unhandledKeys.add(getKey(event.getTimerFiredEventAttributes().getStartedEventId()));
+        case TIMER_CANCELED_EVENT_ATTRIBUTES ->
+            canceledKeys.add(getKey(event.getTimerCanceledEventAttributes().getStartedEventId()));
+        case WORKFLOW_TASK_COMPLETED_EVENT_ATTRIBUTES -> {
+          handledKeys.addAll(unhandledKeys);
+          unhandledKeys.clear();
+          completedTaskCount++;
+        }
+        default -> {}
+      }
+    }
+  }
+
+  /** {@code run} is the winner's current run. */
+  public LostTimerWait(RunState run) {
+    this.run = run;
+  }
+
+  /** Returns false if {@code input} awaits no timer, whatever the branches contain. */
+  public static boolean canBePending(RunState run, WorkflowInput input) {
+    return HeldInputs.isUpdateOrCancel(input)
+        && Runs.isOpen(run)
+        && InputIds.isForRun(input.getReceipt(), run)
+        && (run.hasWorkflowTask() || run.getTimersCount() > 0);
+  }
+
+  /** Takes the transitions between the fork and the one that accepted the input, exclusive. */
+  public void addLostTransition(Transition transition) {
+    Transitions.getEvents(transition, run.getRunId()).forEach(loser::addEvent);
+  }
+
+  /** Takes the winner's transitions after the fork, once all lost ones have been added. */
+  public void addWinningTransition(Transition transition) {
+    for (HistoryEvent event : Transitions.getEvents(transition, run.getRunId())) {
+      winner.addEvent(event);
+      hasDiverged |= isDivergence(event);
+    }
+  }
+
+  /** Returns false if no further transition of the winner can make the input wait. */
+  public boolean hasRemainingTimers() {
+    return !hasDiverged && !winner.handledKeys.containsAll(loser.handledKeys);
+  }
+
+  /** Call it after the winner's last transition. */
+  public boolean isPending() {
+    if (!hasRemainingTimers()) {
+      return false;
+    }
+    boolean awaitsTimer =
+        run.getTimersList().stream().anyMatch(timer -> isAwaited(timer.getStartedEventId()));
+    boolean hasFiredTimer =
+        winner.unhandledKeys.stream().anyMatch(loser.handledKeys::contains)
+            || run.getBufferedEventsList().stream()
+                .filter(HistoryEvent::hasTimerFiredEventAttributes)
+                .anyMatch(
+                    event -> isAwaited(event.getTimerFiredEventAttributes().getStartedEventId()));
+    boolean canStartTimer =
+        winner.completedTaskCount < loser.completedTaskCount
+            || HeldInputs.hasUnhandledEvent(run, run.getReinjectedEventBound());
+    return awaitsTimer || (run.hasWorkflowTask() && (hasFiredTimer || canStartTimer));
+  }
+
+  private boolean isAwaited(long startedEventId) {
+    return loser.handledKeys.contains(winner.getKey(startedEventId));
+  }
+
+  private boolean isDivergence(HistoryEvent event) {
+    int index = winner.durationsMillis.size() - 1;
+    return switch (event.getAttributesCase()) {
+      case TIMER_STARTED_EVENT_ATTRIBUTES ->
+          index >= loser.durationsMillis.size()
+              || !loser.durationsMillis.get(index).equals(winner.durationsMillis.get(index));
+      case TIMER_FIRED_EVENT_ATTRIBUTES ->
+          loser.canceledKeys.contains(
+              winner.getKey(event.getTimerFiredEventAttributes().getStartedEventId()));
+      case TIMER_CANCELED_EVENT_ATTRIBUTES ->
+          isAwaited(event.getTimerCanceledEventAttributes().getStartedEventId());
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,13 @@
+# A re-injected update or cancellation overtook a timer
+
+- **Found by** an independent tester (a model), as the rest of [s-1](s-1-update-overtakes-salvaged-results.md).
+- **Symptom.** An order slept between two payment steps, and then accepted the update `ship`. On the winner the update arrived during the sleep, and its validator rejected it.
+- **Cause.** An input waited only for workflow tasks. No row says which timers had fired, and a wait for any other timer can be the timeout of that same input.
+- **Fix.** Before it re-injects an update or cancellation into a run that has a task or a timer, the leader reads both branches from the fork (`LostTimerScan`). The input waits for
+  each timer that a task of the losing branch had handled before it, for the task that handles it, and for the tasks that can start it (`LostTimerWait`).
+  The wait ends at the first timer that the winner starts or ends differently. Nothing is stored.
+- **Also fixed.** An input stayed pending for good, with those behind it, if a replicated transition ended the task that it awaited at the active site.
+  Only the site's own decisions started another pass. `InputAfterStepsTest.cancelIsReleasedIfAReplicatedTransitionEndsTheAwaitedTask` shows it.
+- **Test.** `InputAfterStepsTest`.
+- **Cost.** The input, and those behind it, wait for at most the time that those timers took on the losing branch. Each such input reads the tail up to itself, in each pass.
+- **Remains (from the code).** A timer whose duration differs between the branches, such as a sleep until a fixed time, causes no wait.
