@@ -10,6 +10,7 @@ import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -76,6 +77,23 @@ class SalvageTest {
         scheduleActivity("confirm"));
 
     assertThat(winner.salvageFrom(loser)).isEqualTo(queueName.equals("maersk") ? 2 : 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A step key from before format version 3 lacks the task queue",
+      withExceptions = AssertionError.class)
+  void salvagesAStepOfAnEarlierFormatOnItsOwnTaskQueue() {
+    TestBranch winner = loser.fork();
+    Command book =
+        scheduleActivity("book", command -> command.getTaskQueueBuilder().setName("maersk"));
+    loser.setFormatVersion(FormatVersions.VERSION_3 - 1);
+    loser.completeTask(book);
+    loser.completeActivity(loser.startActivity(5), "booked");
+
+    winner.completeTask(book);
+
+    assertThat(winner.salvageFrom(loser)).isOne();
   }
 
   @ParameterizedTest
