@@ -83,6 +83,10 @@ final class StoredWorkScenarioTest extends MemoryFixture {
 
   @Test
   void purgeReadsFewOfTheRetainedRuns() {
+    assertPurgeReadsFewRuns();
+  }
+
+  private void assertPurgeReadsFewRuns() {
     List<WorkflowExecution> runs = createRuns();
     int[] scannedRowCount = countScannedRunRows();
 
@@ -98,7 +102,7 @@ final class StoredWorkScenarioTest extends MemoryFixture {
       withExceptions = AssertionError.class)
   void purgeAfterThatOfACurrentRunReadsFewOfTheRetainedRuns() {
     purgeCurrentRun();
-    purgeReadsFewOfTheRetainedRuns();
+    assertPurgeReadsFewRuns();
   }
 
   @Test
