@@ -10,3 +10,5 @@
 - **Rerun.** The finder's script left 17 MiB in the store.
 - **Cost.** A heartbeat of 256 bytes or more takes a queue row, a read and a rewrite at each site.
 - **What remains.** The rest of each transition, about 200 bytes, stays. So do the details that were stored before the upgrade or folded by a rebuild, and all details while a site is unreachable.
+- **Not attempted: deleting those transitions.** A fold requires each transition's parent, and a version history names only ranges. Folds, snapshots and branch repairs
+  would all have to accept a gap inside a run, in a new format. `HeartbeatStorageScenarioTest.smallHeartbeatsAreFreed` is expected to fail.

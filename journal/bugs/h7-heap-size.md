@@ -12,3 +12,12 @@
 - **Still open.** Large calls can exhaust a smaller heap of a node on loopback. With 128 MiB, eight workflows that grew to 18 MB at once killed `anabranch dev`.
   With 256 MiB it survived that, but the mix of `LargeCallsIT` killed one of three nodes. So a lower minimum for loopback is no fix, and the full minimum would stop
   existing local clusters with small heaps. `StartupChecksTest.aNodeOnLoopbackRefusesAnInsufficientHeap` is expected to fail.
+- **Failed attempt: scale the remaining budgets.** Three nodes held 24 workflows of 19 MB, and 762 callers read, signaled, queried, reset and polled them for a minute. Each line ran once.
+
+  | Heap | Budgets | Result |
+  | --- | --- | --- |
+  | 1 GiB | Unchanged | No node died. At most 766 MB after a full collection |
+  | 400 MiB | Unchanged | Two nodes died |
+  | 400 MiB | Those of requests, responses, connections, lists, heartbeats and replication at three eighths | Two nodes died |
+
+  The likely reason is that each budget admits one operation of any permitted size. What remains is to refuse the heap on loopback too, or to lower the size limits with the heap.

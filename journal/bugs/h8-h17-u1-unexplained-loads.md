@@ -61,10 +61,22 @@ Temporal's server 1.31.0 has the same limit: at both servers, a task survived 10
 The active site was killed, then paused, then isolated, for about 15 s each. Open workflows rose from 6 to at most 45, and were back within 25 s of each fault's end.
 All 1,256 results were right, and no step ran twice. The longest step took 61 s, at a step timeout of 60 s. The workers did not fall behind. The original harness is not available.
 
+## Tests
+
+The simulator charges no time for computation, so load never saturates a simulated node. Each test gives one controller the measurements of such a load, and is expected to fail.
+
+| Symptom | Test, or why there is none |
+| --- | --- |
+| A slow node on overcommitted cores is not evicted, or does not return | Two cases of `PeerComparisonTest` |
+| Under load, a lease expires, a healthy node is evicted, or a growing site fails over | None. The runs above did not reproduce it, so a test would have to assume the cause. A simulated pause has the same effect, which is then correct |
+| A repeated start waits for minutes | `AdmissionControllerTest.repeatedStartsAreAdmittedWithinAMinuteOfOverload` |
+| Throughput under overload falls below 80% of its peak | None. It depends on the CPU time of refusals and compactions. `check --scenario overload` measures it |
+| Live p99 rises during a reconciliation | `PacingBudgetTest.rateFallsWhileLiveP99LatencyIsTenTimesItsSteadyValue`. It shows that pacing ignores the tail, not what causes the tail |
+| Go workers fell behind | None. It was seen once and has no known cause, and the simulator runs no Go SDK |
+
 ## Left as they are
 
 | Row | Why |
 | --- | --- |
-| A purge reads all runs of a workflow ID | Read, not tried. Run rows are keyed by run ID, so finding the oldest remaining run needs a new index or a second way to plan a purge. The scan is paged and serves all settled deletions, so it only delays other purges |
 | Calls at the size limits with a small heap | 16 clients grew workflows to 18 MB, and read and reset them, at one node. Heaps of 256 and 512 MiB were not exhausted in two minutes, after which I stopped the runs. [Later runs](h7-heap-size.md) exhausted 128 and 256 MiB |
 | The store grows while much history expires | [Compaction causes that](r4-deleted-space.md), also without expiry |

@@ -8,6 +8,7 @@
 - **Fix.** Contention delays a return only after an eviction for the CPU, as the manual says.
 - **Test.** `PeerComparisonTest.idleNodeOnSharedProcessorsReturnsAfterAnEvictionForAnotherResource`.
 - **Remaining.** A node that was evicted for its CPU, and shares full cores with its peers, stays evicted until they are less than 90% busy.
+  `PeerComparisonTest` has an expected failure for that, and one for the slow node that is not evicted.
 
 ## Single steps of a minute or more
 

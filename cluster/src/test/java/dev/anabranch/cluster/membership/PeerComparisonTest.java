@@ -6,6 +6,7 @@ import dev.anabranch.protocol.membership.NodePerformance;
 import dev.anabranch.protocol.membership.SlowResource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerComparisonTest {
   private static final NodePerformance NORMAL =
@@ -72,6 +73,30 @@ class PeerComparisonTest {
 
     assertThat(compareWith(idle, peer).hasRecovered(SlowResource.SLOW_RESOURCE_NETWORK)).isTrue();
     assertThat(compareWith(idle, peer).hasRecovered(SlowResource.SLOW_RESOURCE_DISK)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An idle node on shared processors counts its peers' work as contention",
+      withExceptions = AssertionError.class)
+  void idleNodeOnSharedProcessorsReturnsAfterAnEvictionForItsCpu() {
+    NodePerformance peer = NORMAL.toBuilder().setUtilization(1).setForeignUtilization(0.55).build();
+    NodePerformance idle = peer.toBuilder().setForeignUtilization(0.92).build();
+
+    assertThat(compareWith(idle, peer).hasRecovered(SlowResource.SLOW_RESOURCE_CPU)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No scheduling delay counts while the peers are 90% busy",
+      withExceptions = AssertionError.class)
+  void starvedNodeOnOvercommittedProcessorsIsSlow() {
+    NodePerformance peer = NORMAL.toBuilder().setUtilization(1).setForeignUtilization(0.55).build();
+    NodePerformance starved =
+        peer.toBuilder().setForeignUtilization(0.98).setSchedulingDelayMicros(500_000).build();
+
+    assertThat(compareWith(starved, peer).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
   }
 
   @Test

@@ -17,9 +17,12 @@ import dev.anabranch.server.workflow.WorkflowMethod;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionControllerTest {
   private static final NamespaceRecord FREIGHT = createNamespace("freight").build();
@@ -157,6 +160,41 @@ class AdmissionControllerTest {
 
     writePressure = 0;
     assertThat(countAdmittedStarts(100)).isEqualTo(100);
+  }
+
+  /** 100 clients repeat a start every second, beside 400 starts per second that nobody repeats. */
+  @Test
+  @ExpectedToFail(
+      value = "A repeated start has the same chance as a new one, however long it has waited",
+      withExceptions = AssertionError.class)
+  void repeatedStartsAreAdmittedWithinAMinuteOfOverload() {
+    backlogWaitMillis = OverloadDetector.FULL_REFUSAL_WAIT_MILLIS;
+    int clientCount = 100;
+    SplittableRandom random = new SplittableRandom(1);
+    Set<String> admittedIds = new HashSet<>();
+
+    for (int tick = 0; tick < 60 * clientCount; tick++) {
+      String repeatedId = "repeated-" + tick % clientCount;
+      int repeatedIndex = admittedIds.contains(repeatedId) ? -1 : random.nextInt(5);
+      for (int index = 0; index < 5; index++) {
+        clock.advanceTime(Duration.ofNanos(random.nextLong(4_000_000)));
+        String workflowId = index == repeatedIndex ? repeatedId : "new-" + tick + "-" + index;
+        if (tryAdmitStart(workflowId) && index == repeatedIndex) {
+          admittedIds.add(workflowId);
+        }
+      }
+    }
+
+    assertThat(admittedIds.size()).isEqualTo(clientCount);
+  }
+
+  private boolean tryAdmitStart(String workflowId) {
+    try {
+      admitCall(FREIGHT, workflowId, START);
+      return true;
+    } catch (ApiException _) {
+      return false;
+    }
   }
 
   private int countAdmittedStarts(int attemptCount) {

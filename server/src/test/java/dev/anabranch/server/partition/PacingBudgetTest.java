@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.cluster.runtime.NodeClock;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PacingBudgetTest {
   private static final Duration WINDOW = Duration.ofMillis(100);
@@ -51,6 +52,23 @@ class PacingBudgetTest {
     runWindows(1, STEADY_LATENCY.multipliedBy(100), true);
 
     assertThat(budget.getRate()).isGreaterThanOrEqualTo(initialRate);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rate follows the geometric mean of the latency, and not its tail",
+      withExceptions = AssertionError.class)
+  void rateFallsWhileLiveP99LatencyIsTenTimesItsSteadyValue() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    for (int window = 0; window < 20; window++) {
+      for (int index = 0; index < 19; index++) {
+        budget.recordLiveCommit(nowNanos - STEADY_LATENCY.toNanos());
+      }
+      runWindows(1, STEADY_LATENCY.multipliedBy(10), true);
+    }
+
+    assertThat(budget.getRate()).isLessThan(initialRate);
   }
 
   @Test
