@@ -3,7 +3,9 @@
 - **Found by** simulator seed 5001540 on commit f703b41a, as a failure of `PartialOutage`.
 - **Symptom.** Central was catching up after a restart when an operator forced a failover to it. East, the source of an earlier failover, then failed. No site accepted writes, although west had complete data.
 - **Cause.** The command is refused for a target that can lack a tail (`k2-shown-tail.md`), but a site knows that only when its catch-up ends. Here that was during the revocation, so the activation waited for east.
-- **State.** Open. The coordinator could repeat the check after the revocation, and abort the attempt if the source has complete data and a lease.
+- **Fix.** If a third site can hold a tail, the coordinator repeats the check after the revocation. If the source has complete data and a lease, the attempt aborts, and the source gets a new version.
 - **Failed attempt.** Refusing every target that is catching up. That also refused failovers that succeed because the third site answers.
 - **Rejected.** Letting such a target activate without the tail, which can shorten a history that it has shown.
-- **Test.** `ShownTailTest.forcedFailoverIsAbortedIfTheCatchUpOfItsTargetEndsWithoutATail`, marked as expected to fail.
+- **Test.** `ShownTailTest.forcedFailoverIsAbortedIfTheCatchUpOfItsTargetEndsWithoutATail`.
+- **Remaining.** From the code, a catch-up that ends in the round trip between that check and the new version still leads to the wait. `describe` names the awaited site, and another forced failover ends it.
+- **Cost.** Such a forced failover takes one more round trip, or 2 s if a partition of the target is silent. An aborted one has paused writes for about 6 s.

@@ -1,6 +1,7 @@
 package dev.anabranch.server.failover;
 
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVOKING;
 
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -237,8 +239,62 @@ final class FailoverCoordinator {
       drainSourceSite(namespace.getId(), attempt);
     } else if (monitor.isRevoked(attempt.getSourceSite(), attempt.getAttemptId())) {
       startedAttemptIds.put(namespace.getId(), attempt.getAttemptId());
-      activateSuccessor(namespace, attempt);
+      if (attempt.getKind() != FAILOVER_KIND_AUTOMATIC && hasThirdTailSource(namespace, attempt)) {
+        recheckTarget(namespace, attempt);
+      } else {
+        activateSuccessor(namespace, attempt);
+      }
     }
+  }
+
+  /** Returns whether a site that has no part in {@code attempt} can hold a stranded tail. */
+  private static boolean hasThirdTailSource(NamespaceRecord namespace, FailoverRecord attempt) {
+    return namespace.getFailoversList().stream()
+        .filter(earlier -> earlier.getKind() != FAILOVER_KIND_GRACEFUL && !earlier.getSourceLost())
+        .map(FailoverRecord::getSourceSite)
+        .anyMatch(
+            site -> !site.equals(attempt.getSourceSite()) && !site.equals(attempt.getTargetSite()));
+  }
+
+  /** The catch-up of a forced target can have ended without a tail during the revocation. */
+  private void recheckTarget(NamespaceRecord namespace, FailoverRecord attempt) {
+    CompletableFuture<List<String>> betterSites =
+        probe
+            .measureTarget(namespace.getId(), attempt.getTargetSite())
+            .thenCompose(
+                target ->
+                    probe.listCompleteSites(
+                        namespace.getId(),
+                        target.hasMissingTails() ? List.of(attempt.getSourceSite()) : List.of()));
+    Futures.handleOnLoop(
+        loop,
+        betterSites,
+        sites -> {
+          if (sites.isEmpty() || monitor.hasLapsed(attempt.getSourceSite(), Duration.ZERO)) {
+            activateSuccessor(namespace, attempt);
+          } else {
+            stageIfPending(
+                namespace.getId(),
+                attempt,
+                change -> reactivateSource(change, namespace.getId(), attempt));
+          }
+        },
+        _ -> activateSuccessor(namespace, attempt));
+  }
+
+  /** The source's version is revoked, so it gets a new one. */
+  private void reactivateSource(
+      DirectoryChange change, String namespaceId, FailoverRecord attempt) {
+    editor.abortAttempt(
+        change, namespaceId, ReplicationProbe.describeMissingTails(attempt.getTargetSite()));
+    editor.startAttempt(
+        change,
+        namespaceId,
+        FailoverRecord.newBuilder()
+            .setKind(FAILOVER_KIND_AUTOMATIC)
+            .setTargetSite(attempt.getSourceSite())
+            .setReason("the forced failover to site " + attempt.getTargetSite() + " was aborted"));
+    editor.completeAttempt(change, namespaceId, attempt.getSourceSite());
   }
 
   private void drainSourceSite(String namespaceId, FailoverRecord attempt) {

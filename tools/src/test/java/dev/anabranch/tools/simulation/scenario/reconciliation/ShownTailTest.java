@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -68,9 +67,6 @@ class ShownTailTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The target is checked only before the revocation",
-      withExceptions = AssertionError.class)
   void forcedFailoverIsAbortedIfTheCatchUpOfItsTargetEndsWithoutATail() {
     startReplicated(AWAIT_RELEASE);
     east.killNodes();
