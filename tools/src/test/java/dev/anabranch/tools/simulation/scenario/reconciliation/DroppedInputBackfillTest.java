@@ -15,11 +15,24 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Release 0.1.0 stored dropped inputs without the rows through which the report finds them. */
 class DroppedInputBackfillTest extends ThreeSiteFixture {
   @Test
   void upgradedSiteListsAnEarlierDroppedInput() {
+    verifyBackfill(/* hasRecordExpired= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The backfill finds dropped inputs only through rollback records",
+      withExceptions = AssertionError.class)
+  void upgradedSiteListsADroppedInputWhoseRollbackRecordHasExpired() {
+    verifyBackfill(/* hasRecordExpired= */ true);
+  }
+
+  private void verifyBackfill(boolean hasRecordExpired) {
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
     east.getClient()
@@ -44,6 +57,9 @@ class DroppedInputBackfillTest extends ThreeSiteFixture {
     assertThat(disk.deleteRows(key -> PartitionRows.isInTable(key, PartitionTable.LATE_SIGNAL)))
         .isOne();
     disk.deleteRows(key -> PartitionRows.isInTable(key, PartitionTable.REPETITION_RISK));
+    if (hasRecordExpired) {
+      disk.deleteRows(key -> PartitionRows.isInTable(key, PartitionTable.ROLLBACK));
+    }
 
     node.start();
     scenario.runFor(Duration.ofSeconds(30));
