@@ -1,0 +1,38 @@
+package dev.anabranch.tools.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A partition without workflows has origin logs, so its restart is not taken for their loss. */
+final class IdlePartitionRestartTest {
+  private static final Duration WAIT_TIME = Duration.ofSeconds(40);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void restartMarksNoWindowAsLost(int siteCount) {
+    Scenario scenario =
+        Scenario.start(
+            ScenarioOptions.DEFAULT
+                .withSites(List.of("east", "central", "west").subList(0, siteCount))
+                .withPartitionCount(3));
+    SimulatedSite east = scenario.getSite("east");
+    scenario.runFor(WAIT_TIME);
+
+    east.killNodes();
+    scenario.runFor(WAIT_TIME);
+    east.startNodes();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(east.getClient().describeNamespace().getNamespace().getFailoversList())
+        .anyMatch(failover -> failover.getSourceSite().equals("east"))
+        .noneMatch(FailoverRecord::getSourceLost);
+  }
+}
