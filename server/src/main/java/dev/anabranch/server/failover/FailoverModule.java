@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 public final class FailoverModule {
   private final FailoverContext context;
   private final LeaseAuthority authority;
+  private final BackupDirectoryFile backupFile;
 
   public FailoverModule(
       NodeRuntime runtime,
@@ -27,8 +28,9 @@ public final class FailoverModule {
       GroupRouter router,
       Topology topology,
       List<InitialNamespace> initialNamespaces,
-      DirectorySnapshot backupDirectory,
+      BackupDirectoryFile backupFile,
       int maxFormatVersion) {
+    this.backupFile = backupFile;
     EventLoop controlLoop = runtime.getControlLoop();
     String localSite = topology.getLocalNode().site();
     DirectoryCache cache = new DirectoryCache(controlLoop);
@@ -45,7 +47,7 @@ public final class FailoverModule {
         DirectoryClient.READ_BACKUP,
         (_, _) ->
             CompletableFuture.completedFuture(
-                (authority.isSiteRegistered() ? DirectorySnapshot.EMPTY : backupDirectory)
+                (authority.isSiteRegistered() ? DirectorySnapshot.EMPTY : backupFile.getDirectory())
                     .createDelta(0)));
     LeaseVoter voter = new LeaseVoter(runtime, topology, cache, directoryClient);
     transport.register(
@@ -66,7 +68,7 @@ public final class FailoverModule {
 
   /** Starts polling the site's metadata leader for the directory and the lease. */
   public void start() {
-    context.runtime().getControlLoop().execute(new LeaseClient(context, authority)::startPoll);
+    context.runtime().getControlLoop().execute(new LeaseClient(context, authority, backupFile)::startPoll);
   }
 
   public DirectoryCache getDirectory() {

@@ -18,11 +18,13 @@ final class LeaseClient {
 
   private final FailoverContext context;
   private final LeaseAuthority authority;
+  private final BackupDirectoryFile backupFile;
   private LeaseUpdate lastUpdate = LeaseUpdate.getDefaultInstance();
 
-  LeaseClient(FailoverContext context, LeaseAuthority authority) {
+  LeaseClient(FailoverContext context, LeaseAuthority authority, BackupDirectoryFile backupFile) {
     this.context = context;
     this.authority = authority;
+    this.backupFile = backupFile;
   }
 
   void startPoll() {
@@ -55,6 +57,9 @@ final class LeaseClient {
     context.cache().mergeDelta(update.getDelta());
     authority.setRestartState(update.getRestartUnconfirmed(), update.getDeclarationSuspended());
     authority.setSiteRegistered(update.getSiteRegistered());
+    if (update.getSiteRegistered()) {
+      backupFile.deleteFile(context.runtime().getBackgroundExecutor());
+    }
     if (update.getLeaseNanos() > 0) {
       authority.extendLease(new Lease(sendTime, update.getLeaseNanos()));
     }

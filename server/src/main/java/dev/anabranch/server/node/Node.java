@@ -23,6 +23,7 @@ import dev.anabranch.server.batch.BatchJobs;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.console.ConsoleGateway;
 import dev.anabranch.server.control.ControlCalls;
+import dev.anabranch.server.failover.BackupDirectoryFile;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.ClientListener;
@@ -102,7 +103,7 @@ public final class Node implements AutoCloseable {
             router,
             topology,
             config.namespaces(),
-            getBackupDirectory(environment),
+            BackupDirectoryFile.openFile(environment.disk(), getBackupDirectory(environment)),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     PartitionHost partitionHost = createPartitionHost(config, environment);

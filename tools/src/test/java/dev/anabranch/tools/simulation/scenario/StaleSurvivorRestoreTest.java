@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore uses the backup's namespaces, also without {@code --all-sites-lost}. */
 class StaleSurvivorRestoreTest {
@@ -185,12 +184,10 @@ class StaleSurvivorRestoreTest {
         .isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A node offers the backup's namespaces only while it runs with --restore-from",
-      withExceptions = AssertionError.class)
-  void namespaceOfABackupSurvivesARestartBeforeTheSitesAreReady() throws IOException {
-    ScenarioOptions options = OPTIONS.withNodesPerSite(1);
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void namespaceOfABackupSurvivesARestartBeforeTheSitesAreReady(int nodeCount) throws IOException {
+    ScenarioOptions options = OPTIONS.withNodesPerSite(nodeCount);
     Scenario scenario = Scenario.start(options);
     SimulatedSite central = scenario.getSite("central");
     SimulatedSite west = scenario.getSite("west");
@@ -198,6 +195,7 @@ class StaleSurvivorRestoreTest {
     scenario.getSite("east").killNodes();
     scenario.runFor(SETTLING_TIME);
     scenario.createNamespace("billing", "west", SettingsUpdate.getDefaultInstance());
+    scenario.createClient("west", "billing").startWorkflow("invoice", new Step.AwaitSignal("paid"));
     SimulatedBackup centralBackup = createBackup(central);
     SimulatedBackup westBackup = createBackup(west);
     List.of(central, west).forEach(SimulatedSite::killNodes);
@@ -213,6 +211,10 @@ class StaleSurvivorRestoreTest {
 
     assertThatCode(scenario.createClient("west", "billing")::describeNamespace)
         .doesNotThrowAnyException();
+    signalAtActiveSite(scenario, "billing", "invoice");
+    for (SimulatedNode node : scenario.getNodes()) {
+      assertThat(node.getProcess().getDisk().listFiles("")).doesNotContain("backup-namespaces");
+    }
   }
 
   @Test
