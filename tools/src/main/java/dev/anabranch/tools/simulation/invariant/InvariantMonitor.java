@@ -164,8 +164,10 @@ public final class InvariantMonitor implements WorkerListener {
   public Runnable observeCopyOfAllDisks(String site) {
     Runnable leaderRestoration = electionInvariant.saveSiteGroups(site);
     Runnable logRestoration = agreementInvariant.saveLogs(site);
+    long copyNanos = scheduler.getNowNanos();
     return () -> {
       observeLossOfAllDisks(site);
+      ledger.getTrees().forEach(tree -> tree.recordRevert(site, copyNanos, scheduler.getNowNanos()));
       leaderRestoration.run();
       logRestoration.run();
     };

@@ -68,6 +68,7 @@ public final class TransitionLedger {
       if (PartitionRows.isInTable(put.getKey(), PartitionTable.TRANSITION)) {
         StoredTransition transition =
             resolveRow(site, put.getKey(), ByteString.copyFrom(put.getValue()));
+        transition.getTree().endAbsence(site, transition, scheduler.getNowNanos());
         if (!transition.isStoredAt(site)) {
           transitions.add(transition);
         }

@@ -32,6 +32,14 @@ public final class WorkflowTree {
       new TreeMap<>(TransitionIds.ORDER);
   private final Set<TransitionId> reclaimedTipIds = new TreeSet<>(TransitionIds.ORDER);
   private final Map<String, List<TipChange>> tipChangesBySite = new HashMap<>();
+  private final List<Absence> absences = new ArrayList<>();
+
+  /** {@code site} lacked {@code transition}, from a revert of its disks until it stored it again. */
+  private record Absence(String site, StoredTransition transition, long startNanos, long endNanos) {
+    boolean matches(String otherSite, StoredTransition otherTransition) {
+      return site.equals(otherSite) && transition.equals(otherTransition);
+    }
+  }
 
   /** A site's winning tip became {@code tip}. */
   public record TipChange(StoredTransition tip, long timeNanos) {}
@@ -113,6 +121,9 @@ public final class WorkflowTree {
     StoredTransition oldTip = null;
     for (Map.Entry<Long, StoredTransition> batch : tipsByBatch.entrySet()) {
       StoredTransition newTip = batch.getValue();
+      while (oldTip != null && wasAbsent(site, oldTip, batch.getKey())) {
+        oldTip = oldTip.findParent();
+      }
       if (oldTip != null && !newTip.descendsFrom(oldTip)) {
         switches.add(new BranchSwitch(site, batch.getKey(), oldTip, newTip));
       }
@@ -168,6 +179,30 @@ public final class WorkflowTree {
           .computeIfAbsent(site, _ -> new ArrayList<>())
           .add(new TipChange(candidate, nowNanos));
     }
+  }
+
+  /** Records that the disks of {@code site} are replaced with copies from {@code copyNanos}. */
+  public void recordRevert(String site, long copyNanos, long nowNanos) {
+    for (StoredTransition transition : transitions.values()) {
+      if (transition.isStoredAt(site) && !transition.wasStoredBefore(site, copyNanos)) {
+        absences.add(new Absence(site, transition, nowNanos, Long.MAX_VALUE));
+      }
+    }
+  }
+
+  void endAbsence(String site, StoredTransition transition, long nowNanos) {
+    absences.replaceAll(
+        absence ->
+            absence.matches(site, transition) && absence.endNanos() > nowNanos
+                ? new Absence(site, transition, absence.startNanos(), nowNanos)
+                : absence);
+  }
+
+  /** Returns whether {@code site} lacked {@code transition} before its batch at {@code nanos}. */
+  private boolean wasAbsent(String site, StoredTransition transition, long nanos) {
+    return absences.stream()
+        .filter(absence -> absence.matches(site, transition))
+        .anyMatch(absence -> absence.startNanos() < nanos && nanos <= absence.endNanos());
   }
 
   private static Set<String> collectInputIds(List<StoredTransition> transitions) {

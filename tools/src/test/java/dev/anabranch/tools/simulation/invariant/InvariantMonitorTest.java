@@ -29,6 +29,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test feeds the monitor an execution that a correct server cannot produce. */
 final class InvariantMonitorTest {
@@ -37,7 +39,7 @@ final class InvariantMonitorTest {
 
   private final Scheduler scheduler = new Scheduler(1);
   private final InvariantMonitor monitor =
-      new InvariantMonitor(scheduler, List.of("east", "central"));
+      new InvariantMonitor(scheduler, List.of("east", "central", "west"));
   private final RequestFactory requests = new RequestFactory("default");
   private final Transition start = createStart(10, 1, TransitionIds.NONE);
 
@@ -50,6 +52,30 @@ final class InvariantMonitorTest {
     scheduler.runFor(Duration.ZERO);
     assertThat(monitor.getLedger().getTree("shipment").getWinningTip().getId())
         .isEqualTo(claim.getId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,2", "true,3"})
+  void switchStartsAtTheTipThatRevertedDisksHold(boolean isStoredAgain, long expectedSequence) {
+    Transition copied = createClaim(10, 2, start.getId());
+    Transition reverted = createClaim(10, 3, copied.getId());
+    storeTransitions("east", start, copied, reverted);
+    storeTransitions("west", start, createClaim(12, 1, start.getId()));
+    storeTransitions("central", start, copied);
+    scheduler.runFor(Duration.ofMillis(1));
+    Runnable restoration = monitor.observeCopyOfAllDisks("central");
+    storeTransitions("central", reverted);
+    restoration.run();
+
+    if (isStoredAgain) {
+      storeTransitions("central", reverted);
+    }
+    storeTransitions("central", createClaim(12, 1, start.getId()));
+    storeTransitions("central", reverted);
+
+    assertThat(monitor.getLedger().getTree("shipment").getBranchSwitches("central"))
+        .extracting(branchSwitch -> branchSwitch.oldTip().getId())
+        .containsExactly(TransitionIds.createId(10, expectedSequence));
   }
 
   @Test
