@@ -12,6 +12,7 @@ import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** A workflow on its own task queue, whose tasks a scenario handles one call at a time. */
@@ -53,14 +55,21 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
                 .isPresent());
   }
 
-  /** Starts the pending workflow task, and returns its token. */
+  /**
+   * Starts the pending workflow task, and returns its token. The token is empty if the history at
+   * {@code site} has a workflow task that another site has started.
+   */
   ByteString startWorkflowTask(String site) throws IOException {
     PollWorkflowTaskQueueRequest request =
         PollWorkflowTaskQueueRequest.newBuilder()
             .setNamespace(getNamespace())
             .setTaskQueue(getTaskQueue())
+            .setIdentity(site)
             .build();
-    return pollUntilTask(site, service -> service.pollWorkflowTaskQueue(request).getTaskToken());
+    return pollUntilTask(
+        site,
+        service -> service.pollWorkflowTaskQueue(request).getTaskToken(),
+        () -> hasTaskOfAnotherSite(site));
   }
 
   /** Starts the pending activity, and returns its token. */
@@ -70,7 +79,7 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
             .setNamespace(getNamespace())
             .setTaskQueue(getTaskQueue())
             .build();
-    return pollUntilTask(site, service -> service.pollActivityTaskQueue(request).getTaskToken());
+    return pollUntilTask(site, service -> service.pollActivityTaskQueue(request).getTaskToken(), () -> false);
   }
 
   /** Completes a workflow task with a command that schedules an activity with {@code input}. */
@@ -121,13 +130,23 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
     return run.getClients().callSite(site, client -> call.apply(client.getWorkflowService()));
   }
 
+  private boolean hasTaskOfAnotherSite(String site) {
+    return run.getClients().callSite(site, client -> client.readHistory(workflowId, "")).stream()
+        .filter(HistoryEvent::hasWorkflowTaskStartedEventAttributes)
+        .anyMatch(event -> !event.getWorkflowTaskStartedEventAttributes().getIdentity().equals(site));
+  }
+
+  /** Returns an empty token once {@code stopCondition} holds. */
   private ByteString pollUntilTask(
-      String site, Function<WorkflowServiceBlockingStub, ByteString> poll) throws IOException {
+      String site, Function<WorkflowServiceBlockingStub, ByteString> poll, BooleanSupplier stopCondition) throws IOException {
     AtomicReference<ByteString> token = new AtomicReference<>(ByteString.EMPTY);
     Polling.waitUntil(
         site + " to dispatch a task of " + workflowId,
         run.getReports().timeout(),
         () -> {
+          if (stopCondition.getAsBoolean()) {
+            return true;
+          }
           token.set(callSite(site, service -> poll.apply(service.withDeadlineAfter(POLL_TIMEOUT))));
           return !ByteString.EMPTY.equals(token.get());
         });

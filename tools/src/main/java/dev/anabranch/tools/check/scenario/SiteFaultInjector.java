@@ -12,6 +12,8 @@ import java.util.List;
 
 /** Carries out a {@link SiteFault}, and ends it once another site has taken over. */
 record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
+  private static final int MAX_FORK_ATTEMPTS = 3;
+
   void injectFault(SiteFault fault) throws IOException {
     String activeSite = run.waitForActiveSite();
     run.getLog().printLine("%s at %s", fault, activeSite);
@@ -50,13 +52,28 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
     cluster.restartSite(site);
   }
 
+  private StaleTokenProbe forkWorkflows(String activeSite) throws IOException {
+    String site = activeSite;
+    for (int attempt = 1; attempt <= MAX_FORK_ATTEMPTS; attempt++) {
+      String newSite = run.pickRandom(run.getOtherSites(site));
+      StaleTokenProbe probe = new StaleTokenProbe(run, site, newSite);
+      cluster.holdReplication(LinkFault.OTHERS);
+      probe.startLosingTasks();
+      run.failOver(newSite, true);
+      if (probe.tryStartWinningTasks()) {
+        return probe;
+      }
+      run.getLog().printLine("%s has fetched the tasks of %s, so no token is stale", newSite, site);
+      cluster.heal();
+      run.getReports().waitUntilReplicated();
+      site = run.waitForActiveSite();
+    }
+    throw new IOException(
+        "None of " + MAX_FORK_ATTEMPTS + " forced failovers with held replication caused a fork");
+  }
+
   private void presentStaleTokens(String site) throws IOException {
-    String newSite = run.pickRandom(run.getOtherSites(site));
-    StaleTokenProbe probe = new StaleTokenProbe(run, site, newSite);
-    cluster.holdReplication(LinkFault.OTHERS);
-    probe.startLosingTasks();
-    run.failOver(newSite, true);
-    probe.startWinningTasks();
+    StaleTokenProbe probe = forkWorkflows(site);
     probe.presentLosingTokens();
     cluster.heal();
     run.getReports().waitUntilReplicated();

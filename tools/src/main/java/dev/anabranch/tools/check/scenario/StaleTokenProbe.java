@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Forks two workflows so that each branch has a running task with the same event ID and attempt: a
@@ -36,12 +37,17 @@ final class StaleTokenProbe {
 
   /** Requires that the old site is active and its replication is held. */
   void startLosingTasks() throws IOException {
-    losingTokens = startTasks(oldSite);
+    losingTokens = startTasks(oldSite).orElseThrow();
   }
 
-  /** Requires that the new site is active and lacks the old site's tasks. */
-  void startWinningTasks() throws IOException {
-    winningTokens = startTasks(newSite);
+  /**
+   * Requires that the new site is active. Returns false if it has the old site's tasks, so that no
+   * fork exists. An activation fetches those if another site is recovering or answers late.
+   */
+  boolean tryStartWinningTasks() throws IOException {
+    Optional<Tokens> tokens = startTasks(newSite);
+    winningTokens = tokens.orElse(winningTokens);
+    return tokens.isPresent();
   }
 
   /** Presents the tokens at the new site, and at the old one, which relays them. */
@@ -62,10 +68,17 @@ final class StaleTokenProbe {
     activityWorkflow.completeActivity(newSite, winningTokens.activity(), newSite);
   }
 
-  private Tokens startTasks(String site) throws IOException {
-    activityWorkflow.scheduleActivity(site, activityWorkflow.startWorkflowTask(site), site);
-    return new Tokens(
-        taskWorkflow.startWorkflowTask(site), activityWorkflow.startActivityTask(site));
+  /** Returns empty if {@code site} has a task of another site. */
+  private Optional<Tokens> startTasks(String site) throws IOException {
+    ByteString schedulingToken = activityWorkflow.startWorkflowTask(site);
+    if (schedulingToken.isEmpty()) {
+      return Optional.empty();
+    }
+    activityWorkflow.scheduleActivity(site, schedulingToken, site);
+    ByteString workflowTaskToken = taskWorkflow.startWorkflowTask(site);
+    return workflowTaskToken.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Tokens(workflowTaskToken, activityWorkflow.startActivityTask(site)));
   }
 
   private void expectNotFound(String tokenDescription, Runnable completion) {
