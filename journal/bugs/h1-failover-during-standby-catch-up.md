@@ -45,3 +45,5 @@ One second after its launch, the standby had not yet rejoined the global group, 
   older copy of its disks, the two survivors have the same disks and messages as if nothing had been committed. To resume in one execution is to lose data in the other, so the wait is needed.
   `RecoveringStandbyTest.copyFromAnEarlierRecoveryDoesNotCountForAnActivation` has the second execution, for a transition.
 - **They were excluded, and the standby was detached.** Every commit then needed the third site, so this argument does not apply. No proof shows that the wait is needed, and no change to the election was tried.
+  It is needed by any rule that treats the two other sites alike, though. Under such a rule the standby could instead have resumed with the active site, committed, and restarted on an older copy, which the third site cannot tell apart.
+  Only a site that is selected in advance could resume. That needs a new election rule, and one selection for namespaces with different active sites.

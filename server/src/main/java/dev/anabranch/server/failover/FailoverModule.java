@@ -68,7 +68,10 @@ public final class FailoverModule {
 
   /** Starts polling the site's metadata leader for the directory and the lease. */
   public void start() {
-    context.runtime().getControlLoop().execute(new LeaseClient(context, authority, backupFile)::startPoll);
+    context
+        .runtime()
+        .getControlLoop()
+        .execute(new LeaseClient(context, authority, backupFile)::startPoll);
   }
 
   public DirectoryCache getDirectory() {

@@ -79,7 +79,8 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
             .setNamespace(getNamespace())
             .setTaskQueue(getTaskQueue())
             .build();
-    return pollUntilTask(site, service -> service.pollActivityTaskQueue(request).getTaskToken(), () -> false);
+    return pollUntilTask(
+        site, service -> service.pollActivityTaskQueue(request).getTaskToken(), () -> false);
   }
 
   /** Completes a workflow task with a command that schedules an activity with {@code input}. */
@@ -133,12 +134,16 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
   private boolean hasTaskOfAnotherSite(String site) {
     return run.getClients().callSite(site, client -> client.readHistory(workflowId, "")).stream()
         .filter(HistoryEvent::hasWorkflowTaskStartedEventAttributes)
-        .anyMatch(event -> !event.getWorkflowTaskStartedEventAttributes().getIdentity().equals(site));
+        .anyMatch(
+            event -> !event.getWorkflowTaskStartedEventAttributes().getIdentity().equals(site));
   }
 
   /** Returns an empty token once {@code stopCondition} holds. */
   private ByteString pollUntilTask(
-      String site, Function<WorkflowServiceBlockingStub, ByteString> poll, BooleanSupplier stopCondition) throws IOException {
+      String site,
+      Function<WorkflowServiceBlockingStub, ByteString> poll,
+      BooleanSupplier stopCondition)
+      throws IOException {
     AtomicReference<ByteString> token = new AtomicReference<>(ByteString.EMPTY);
     Polling.waitUntil(
         site + " to dispatch a task of " + workflowId,

@@ -167,7 +167,9 @@ public final class InvariantMonitor implements WorkerListener {
     long copyNanos = scheduler.getNowNanos();
     return () -> {
       observeLossOfAllDisks(site);
-      ledger.getTrees().forEach(tree -> tree.recordRevert(site, copyNanos, scheduler.getNowNanos()));
+      ledger
+          .getTrees()
+          .forEach(tree -> tree.recordRevert(site, copyNanos, scheduler.getNowNanos()));
       leaderRestoration.run();
       logRestoration.run();
     };

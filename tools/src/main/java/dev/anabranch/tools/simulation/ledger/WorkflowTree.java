@@ -34,7 +34,9 @@ public final class WorkflowTree {
   private final Map<String, List<TipChange>> tipChangesBySite = new HashMap<>();
   private final List<Absence> absences = new ArrayList<>();
 
-  /** {@code site} lacked {@code transition}, from a revert of its disks until it stored it again. */
+  /**
+   * {@code site} lacked {@code transition}, from a revert of its disks until it stored it again.
+   */
   private record Absence(String site, StoredTransition transition, long startNanos, long endNanos) {
     boolean matches(String otherSite, StoredTransition otherTransition) {
       return site.equals(otherSite) && transition.equals(otherTransition);
