@@ -57,11 +57,14 @@ final class UpdateHandlers {
               return StartResult.fromRun(decision.getRun(), /* started= */ false);
             })
         .thenCompose(admission -> awaitStage(call, request, admission))
-        .exceptionallyCompose(failure -> findUpdateOfLostRun(call, request, failure));
+        .exceptionallyCompose(failure -> findUpdateOfEarlierRun(call, request, failure));
   }
 
-  /** The first attempt of a request that names a rolled-back run can have moved to another run. */
-  private static CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfLostRun(
+  /**
+   * The first attempt of a request that names a closed or rolled-back run can have moved to another
+   * run.
+   */
+  private static CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfEarlierRun(
       LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
     String runId =
         request.getWorkflowExecution().getRunId().isEmpty()
@@ -83,11 +86,38 @@ final class UpdateHandlers {
             run ->
                 RollbackTermination.LOST_START.matchesEvent(run.getCloseEvent())
                     ? findReinjectedUpdate(call, waiter, reference, failure)
-                    : failedFuture(failure))
+                    : followUpdate(call, waiter, request, run, failure))
         .exceptionallyCompose(
             error ->
                 failedFuture(
                     ApiException.fromFailure(error).getCode() == Code.NOT_FOUND ? failure : error));
+  }
+
+  /** Waits for the update if {@code request} names {@code run}, and that run has admitted it. */
+  private static CompletableFuture<UpdateWorkflowExecutionResponse> followUpdate(
+      LeaderCall call,
+      UpdateWaiter waiter,
+      UpdateWorkflowExecutionRequest request,
+      RunState run,
+      Throwable failure) {
+    String runId = run.getRunId();
+    String firstRunId = Runs.getFirstRunId(run);
+    boolean isNamed =
+        runId.equals(request.getWorkflowExecution().getRunId())
+            && List.of("", firstRunId).contains(request.getFirstExecutionRunId());
+    if (!isNamed
+        || !Updates.hasUpdate(run, getUpdateId(request))
+        || RollbackTermination.isRollbackEvent(run.getCloseEvent())) {
+      return failedFuture(failure);
+    }
+    return call.makeDecision(
+            decision -> {
+              if (Runs.getFirstRunId(decision.getRun()).equals(firstRunId)) {
+                UpdateHandler.renewAdmission(decision, getUpdateId(request));
+              }
+              return runId;
+            })
+        .thenCompose(waiter::findUpdate);
   }
 
   static CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(

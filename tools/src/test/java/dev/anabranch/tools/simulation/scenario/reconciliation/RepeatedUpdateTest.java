@@ -10,11 +10,15 @@ import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -171,6 +175,44 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
 
     assertThat(getEvents(central, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
     assertThat(getSignals(central)).hasSize(signalCount + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatThatNamesItsRunFollowsTheUpdateToTheNextRun(boolean isCompletedBeforeRepeat) {
+    String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(pollWorkflowTask(east).getTaskToken());
+    completion
+        .addCommandsBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
+        .getContinueAsNewWorkflowExecutionCommandAttributesBuilder()
+        .setInput(scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)));
+    var execution = RequestFactory.createExecution(WORKFLOW_ID, runId);
+    var request = update.toBuilder().setWorkflowExecution(execution).build();
+    var method = WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod();
+    var firstAttempt = east.getClient().getChannel().call(method, request, Duration.ofMinutes(1));
+    scenario.runFor(Duration.ofMillis(100));
+    east.getClient()
+        .call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+    if (isCompletedBeforeRepeat) {
+      east.startWorker();
+      assertThat(scenario.getScheduler().awaitResult(firstAttempt).hasOutcome()).isTrue();
+    }
+
+    var repeat = east.getClient().getChannel().call(method, request, Duration.ofMinutes(1));
+    scenario.runFor(Duration.ofMillis(100));
+    east.startWorker();
+
+    assertThat(scenario.getScheduler().awaitResult(repeat).getOutcome().hasSuccess()).isTrue();
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).hasSize(1);
+    var otherUpdate =
+        scenario.getRequests().createUpdate(WORKFLOW_ID, "hold").toBuilder()
+            .setWorkflowExecution(execution);
+    assertThat(catchApiException(() -> east.getClient().call(method, otherUpdate.build())))
+        .hasMessageContaining("is not the current run");
   }
 
   private UpdateWorkflowExecutionResponse sendUpdate(SimulatedSite site) {

@@ -1,0 +1,8 @@
+# An update that named its run got `NOT_FOUND`, and the next run applied it
+
+- **Found by:** an independent tester (a model), clients
+- **Symptom:** The update arrived during the task that continued as new, and the next run did not accept it within the SDK's first wait.
+- **Cause:** The update moved to the next run. The SDK's repeat still named the first run, and was refused because that run was not current.
+- **Fix:** If the named run has admitted the update, the repeat waits for it as the first attempt did (`UpdateHandlers.followUpdate`).
+- **Test:** `RepeatedUpdateTest.repeatThatNamesItsRunFollowsTheUpdateToTheNextRun`
+- **Cost:** None.
