@@ -20,6 +20,10 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
 import java.util.List;
+import dev.anabranch.engine.task.StartedWorkflowTask;
+import io.temporal.api.history.v1.History;
+import io.temporal.api.history.v1.HistoryEvent;
+import dev.anabranch.cluster.storage.StoredRows;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -102,6 +106,49 @@ final class QueryTasks {
     CompletableFuture<HistoryPage> firstPage =
         token.getHasHistory() ? readHistory(reader, snapshot, run) : completedFuture(NO_HISTORY);
     return firstPage.thenApply(page -> page.buildTask(task));
+  }
+
+  /** Returns whether {@code task} only carries queries, and directly follows a Completed event. */
+  static boolean resemblesHeartbeat(StartedWorkflowTask task) {
+    PollWorkflowTaskQueueResponse response = task.response();
+    return !task.transientEvents().isEmpty()
+        && response.getAttempt() == 1
+        && response.getMessagesCount() == 0
+        && response.getPreviousStartedEventId() > 0
+        && response.getPreviousStartedEventId() + 1 == task.lastStoredEventId();
+  }
+
+  /**
+   * Returns the transient events of {@code task}, with the values that workflow code read from the
+   * previous task. Core replays that task and this one as a single one, with the later values.
+   */
+  static CompletableFuture<List<HistoryEvent>> backdateTask(
+      HistoryReader reader, WorkflowSnapshot snapshot, StartedWorkflowTask task) {
+    long eventId = task.response().getPreviousStartedEventId();
+    return reader
+        .readTaskHistory(snapshot, eventId, eventId, List.of())
+        .thenApply(
+            page -> {
+              HistoryEvent previous =
+                  StoredRows.parseRow(History.parser(), page.encodedHistory().toByteArray())
+                      .getEvents(0);
+              return task.transientEvents().stream()
+                  .map(event -> backdateEvent(event, previous))
+                  .toList();
+            });
+  }
+
+  private static HistoryEvent backdateEvent(HistoryEvent event, HistoryEvent previousStart) {
+    HistoryEvent.Builder backdated = event.toBuilder().setEventTime(previousStart.getEventTime());
+    if (event.hasWorkflowTaskStartedEventAttributes()) {
+      var started = event.getWorkflowTaskStartedEventAttributes();
+      backdated.setWorkflowTaskStartedEventAttributes(
+          previousStart.getWorkflowTaskStartedEventAttributes().toBuilder()
+              .setScheduledEventId(started.getScheduledEventId())
+              .setIdentity(started.getIdentity())
+              .setRequestId(started.getRequestId()));
+    }
+    return backdated.build();
   }
 
   private static CompletableFuture<HistoryPage> readHistory(

@@ -40,6 +40,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import io.temporal.api.history.v1.HistoryEvent;
+import dev.anabranch.server.partition.HistoryPage;
+import dev.anabranch.server.partition.HistoryReader;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -368,15 +372,19 @@ final class TaskStarter {
     }
     return update
         .getCommit()
-        .thenCompose(
-            snapshot ->
-                partition
-                    .getHistoryReader()
-                    .readTaskHistory(
-                        snapshot,
-                        task.firstEventId(),
-                        task.lastStoredEventId(),
-                        task.transientEvents()))
+        .thenCompose(snapshot -> readTaskHistory(snapshot, task))
         .thenApply(page -> Optional.of(page.buildTask(response)));
+  }
+
+  private CompletableFuture<HistoryPage> readTaskHistory(
+      WorkflowSnapshot snapshot, StartedWorkflowTask task) {
+    HistoryReader reader = partition.getHistoryReader();
+    Function<List<HistoryEvent>, CompletableFuture<HistoryPage>> readPage =
+        transientEvents ->
+            reader.readTaskHistory(
+                snapshot, task.firstEventId(), task.lastStoredEventId(), transientEvents);
+    return QueryTasks.resemblesHeartbeat(task)
+        ? QueryTasks.backdateTask(reader, snapshot, task).thenCompose(readPage)
+        : readPage.apply(task.transientEvents());
   }
 }

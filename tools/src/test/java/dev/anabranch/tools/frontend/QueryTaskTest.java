@@ -224,6 +224,35 @@ class QueryTaskTest {
         .isEqualTo(eventCount);
   }
 
+  /** Core replays Completed and Scheduled as a heartbeat, at the time of the later task. */
+  @Test
+  void speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows() {
+    scenario.getSite("east").holdReplication();
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    scenario.runFor(Duration.ofSeconds(5));
+    var poll =
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(RequestFactory.TASK_QUEUE)
+            .setIdentity("other-worker")
+            .build();
+    var headers = new CallHeaders("temporal-python", true, "", true);
+    ApiChannel channel = scenario.getSite("east").getBalancer().openChannel(headers);
+    var task =
+        channel.call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll, QUERY_TIMEOUT);
+
+    Futures.logUnexpectedFailure(startQuery(client));
+
+    List<HistoryEvent> starts =
+        scenario.getScheduler().awaitResult(task).getHistory().getEventsList().stream()
+            .filter(HistoryEvent::hasWorkflowTaskStartedEventAttributes)
+            .toList();
+    assertThat(starts).map(HistoryEvent::getEventId).containsExactly(3L, 6L);
+    assertThat(starts.getLast().getEventTime()).isEqualTo(starts.getFirst().getEventTime());
+    assertThat(starts.getLast().getWorkflowTaskStartedEventAttributes().getHistorySizeBytes())
+        .isEqualTo(starts.getFirst().getWorkflowTaskStartedEventAttributes().getHistorySizeBytes());
+  }
+
   @Test
   void stickyQueryTaskHasTheHistoryWhileAnySiteWouldReturnAnOlderOne() {
     scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));

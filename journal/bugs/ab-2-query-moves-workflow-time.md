@@ -1,0 +1,10 @@
+# A query under lag moved the time of the previous workflow task
+
+- **Found by:** an independent tester (a model), clients, in what [an earlier fix](clients-1-query-changes-replay.md) had left
+- **Symptom:** A Python 1.38 workflow handled a signal "on time", and completed with "late" after a query at a worker that had not cached it.
+- **Cause:** The speculative task directly followed a Completed event. Core replays the two tasks as one, at the later time, and keeps that state although the task is discarded.
+- **Fix:** The worker gets such a task with the time, history size and continue-as-new suggestion of the previous one (`QueryTasks.backdateTask`).
+- **Rejected on paper:** Waiting for confirmation, which would fail the queries of most idle workflows under lag.
+- **Test:** `QueryTaskTest.speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows`
+- **Cost:** One more read of the history for such a query.
+- **Remains:** The history length is an event ID, so that worker sees a length that is higher by 3 in the previous task.
