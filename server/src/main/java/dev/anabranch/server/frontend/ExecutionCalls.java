@@ -71,12 +71,8 @@ final class ExecutionCalls {
     dispatcher.registerSerialized(
         WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
         (request, context) ->
-            readRun(
-                WorkflowMethods.DESCRIBE,
-                request.getNamespace(),
-                request.getExecution(),
-                request,
-                context));
+            reader.describeRun(
+                resolveKey(request.getNamespace(), request.getExecution()), request, context));
     dispatcher.registerSerialized(
         WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), this::getHistory);
     dispatcher.registerSerialized(

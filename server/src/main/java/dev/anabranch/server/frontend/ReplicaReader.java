@@ -15,6 +15,12 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.time.Duration;
 import java.util.List;
+import dev.anabranch.server.namespace.Authority;
+import dev.anabranch.server.namespace.NamespaceAuthority;
+
+import java.util.Optional;
+import com.google.common.collect.Comparators;
+import dev.anabranch.cluster.runtime.NodeClock;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -31,14 +37,19 @@ final class ReplicaReader {
       DESCRIBE_AT_ACTIVE_SITE = WorkflowMethods.DESCRIBE.withKind(CallKind.FORWARDED_READ);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_LOOKUP_TIME = Duration.ofSeconds(2);
   private static final int MAX_RETRY_COUNT = 200;
   private static final String NOT_REPLICATED_MESSAGE =
       "The run has not replicated from the active site yet.";
 
   private final WorkflowRouter router;
   private final EventLoop loop;
+  private final NodeClock clock;
+  private final NamespaceAuthority authority;
 
-  ReplicaReader(WorkflowRouter router, EventLoop loop) {
+  ReplicaReader(WorkflowRouter router, EventLoop loop, NodeClock clock, NamespaceAuthority authority) {
+    this.authority = authority;
+    this.clock = clock;
     this.router = router;
     this.loop = loop;
   }
@@ -57,6 +68,65 @@ final class ReplicaReader {
                     ? findRunAtActiveSite(key, runId, context)
                         .thenCompose(_ -> readAfterArrival(read, context, MAX_RETRY_COUNT))
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * The Go SDK describes the current run, and then waits for that run's result. The description
+   * therefore waits for a run that a forwarded start or reset has created. While the active site
+   * does not answer, the replica's run is the last one known.
+   */
+  CompletableFuture<ByteString> describeRun(
+      WorkflowKey key, DescribeWorkflowExecutionRequest request, CallContext context) {
+    String runId = request.getExecution().getRunId();
+    CompletableFuture<ByteString> local =
+        readRun(WorkflowMethods.DESCRIBE, key, runId, request, context);
+    if (!runId.isEmpty() || !relaysWrites(key, context)) {
+      return local;
+    }
+    return local.thenCompose(
+        response ->
+            describeAtActiveSite(key, request, context)
+                .thenCompose(
+                    active -> {
+                      if (active.isEmpty() || leadsToRun(response, active.get())) {
+                        return local;
+                      }
+                      var current = active.get().getWorkflowExecutionInfo().getExecution();
+                      var named = request.toBuilder().setExecution(current).build();
+                      return readRun(
+                          WorkflowMethods.DESCRIBE, key, current.getRunId(), named, context);
+                    }));
+  }
+
+  private boolean relaysWrites(WorkflowKey key, CallContext context) {
+    return router.forwardsWrites(key, context)
+        && authority.hasLease()
+        && authority.getAuthority(key.namespaceId()) instanceof Authority.Standby;
+  }
+
+  private CompletableFuture<Optional<DescribeWorkflowExecutionResponse>> describeAtActiveSite(
+      WorkflowKey key, DescribeWorkflowExecutionRequest request, CallContext context) {
+    Duration timeout = Comparators.min(MAX_LOOKUP_TIME, context.getReplyTime().dividedBy(2));
+    CallContext lookupContext = new CallContext(clock, timeout, context.getHeaders());
+    return router
+        .callWorkflow(DESCRIBE_AT_ACTIVE_SITE, key, request, lookupContext)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.RESOURCE_EXHAUSTED
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /** Returns whether {@code localResponse} describes the run {@code active} or a predecessor. */
+  private static boolean leadsToRun(
+      ByteString localResponse, DescribeWorkflowExecutionResponse active) {
+    var localRun = WorkflowMethods.DESCRIBE.parseResponse(localResponse).getWorkflowExecutionInfo();
+    var activeRun = active.getWorkflowExecutionInfo();
+    return localRun.getExecution().equals(activeRun.getExecution())
+        || (!localRun.hasCloseTime()
+            && localRun.getFirstRunId().equals(activeRun.getFirstRunId())
+            && !active.getWorkflowExtendedInfo().hasLastResetTime());
   }
 
   /** Returns the ID of the run {@code runId}, or of the current one, at the active site. */

@@ -30,6 +30,8 @@ import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -182,6 +184,52 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
           .extracting(HistoryEvent::getEventType)
           .containsExactly(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
     }
+  }
+
+  /** The Go SDK resolves the run by a description before it waits for its result. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void descriptionWithoutARunIdNamesTheRunOfAnAcknowledgedStart(boolean isCloseReplicated) {
+    startReplicated(AWAIT_RELEASE);
+    if (isCloseReplicated) {
+      east.getClient().terminateWorkflow(WORKFLOW_ID);
+      scenario.awaitReplication();
+    }
+    NetworkFault hold = east.holdReplication();
+    if (!isCloseReplicated) {
+      west.getClient().terminateWorkflow(WORKFLOW_ID);
+    }
+    String runId = west.getClient().startWorkflow(WORKFLOW_ID);
+    var request =
+        DescribeWorkflowExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setExecution(RequestFactory.createExecution(WORKFLOW_ID, ""));
+
+    var description =
+        west.getClient()
+            .getChannel()
+            .callWithRetries(
+                WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(2));
+    hold.heal();
+
+    var run = scenario.getScheduler().awaitResult(description).getWorkflowExecutionInfo();
+    assertThat(run.getExecution().getRunId()).isEqualTo(runId);
+  }
+
+  @Test
+  void replicaDescribesAChainThatHasContinuedOrWhoseActiveSiteIsDown() {
+    String runId =
+        startReplicatedWithWorker(AWAIT_RELEASE, new Step.ContinueAsNew(), AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(west, "release");
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(getCurrentRunId(east)).isNotEqualTo(runId);
+    assertThat(getCurrentRunId(west)).isEqualTo(runId);
+
+    east.killNodes();
+
+    assertThat(getCurrentRunId(west)).isEqualTo(runId);
   }
 
   @Test
