@@ -2,12 +2,37 @@ package dev.anabranch.engine.run;
 
 import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Deadlines;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.RunDeleted;
 import dev.anabranch.protocol.transition.TransitionRecord;
 
 /** Records the deletion of a run, after which the partition frees its history. */
 public final class DeletionHandler {
+  private static final String TERMINATION_REASON = "Delete workflow execution";
+
+  /** Lets the call that has terminated a run delete it, after its waiters have read the outcome. */
+  private static final long COMPLETION_DELAY_MILLIS = 2_000;
+
   private DeletionHandler() {}
+
+  /** Terminates the run {@code runId} if it is open. It is deleted even if the caller then fails. */
+  public static void beginDeletion(Decision decision, String runId) {
+    if (decision.hasOpenRun() && runId.equals(decision.getRun().getRunId())) {
+      TerminateHandler.terminateByServer(decision, TERMINATION_REASON);
+    }
+  }
+
+  /** Returns when the deletion that has terminated {@code run} is completed, if there is one. */
+  public static long getDeadlineMillis(RunState run) {
+    var termination = run.getCloseEvent().getWorkflowExecutionTerminatedEventAttributes();
+    return termination.getReason().equals(TERMINATION_REASON)
+            && termination.getIdentity().equals(Runs.SERVER_IDENTITY)
+        ? Times.toMillis(run.getCloseEvent().getEventTime()) + COMPLETION_DELAY_MILLIS
+        : Deadlines.NONE;
+  }
 
   /**
    * Deletes a run, and terminates it first if it is open.
@@ -16,9 +41,7 @@ public final class DeletionHandler {
    */
   public static void deleteRun(Decision decision, String runId) {
     String deletedRunId = runId.isEmpty() ? decision.requireRun(runId).getRunId() : runId;
-    if (decision.hasOpenRun() && deletedRunId.equals(decision.getRun().getRunId())) {
-      TerminateHandler.terminateByServer(decision, "Delete workflow execution");
-    }
+    beginDeletion(decision, deletedRunId);
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setRunDeleted(RunDeleted.newBuilder().setRunId(deletedRunId)));

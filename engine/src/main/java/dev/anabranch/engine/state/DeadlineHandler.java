@@ -2,6 +2,7 @@ package dev.anabranch.engine.state;
 
 import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.engine.run.RunTimeouts;
+import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.task.WorkflowTaskTimeouts;
 import dev.anabranch.engine.timer.TimerHandler;
@@ -13,6 +14,10 @@ public final class DeadlineHandler {
   /** Records nothing if no deadline is due, so a stale timer entry is harmless (R4). */
   public static void fireDueDeadlines(Decision decision) {
     if (Deadlines.getNextDeadlineMillis(decision.getState()) > decision.getTimeMillis()) {
+      return;
+    }
+    if (!decision.hasOpenRun()) {
+      DeletionHandler.deleteRun(decision, "");
       return;
     }
     if (RunTimeouts.getDeadlineMillis(decision.getRun()) <= decision.getTimeMillis()) {

@@ -3,6 +3,7 @@ package dev.anabranch.engine.state;
 import com.google.protobuf.Duration;
 import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.engine.run.RunTimeouts;
+import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskTimeouts;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingTimer;
@@ -20,7 +21,7 @@ public final class Deadlines {
   public static long getNextDeadlineMillis(WorkflowState state) {
     RunState run = state.getRun();
     if (!Runs.isOpen(run)) {
-      return NONE;
+      return DeletionHandler.getDeadlineMillis(run);
     }
     long deadline =
         Math.min(RunTimeouts.getDeadlineMillis(run), WorkflowTaskTimeouts.getDeadlineMillis(run));

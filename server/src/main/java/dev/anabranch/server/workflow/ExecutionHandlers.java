@@ -8,6 +8,7 @@ import dev.anabranch.engine.run.RunDescriptions;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
@@ -276,7 +277,7 @@ final class ExecutionHandlers {
         .thenCompose(
             _ -> partition.readRun(call.getKey(), request.getWorkflowExecution().getRunId()))
         .thenCompose(run -> call.makeDecision(decision -> closeRun(decision, run.getRunId())))
-        .thenCompose(runId -> partition.deleteRun(call.getKey(), runId))
+        .thenCompose(runId -> deleteIfPresent(call, runId))
         .thenApply(deleted -> DeleteWorkflowExecutionResponse.getDefaultInstance());
   }
 
@@ -305,9 +306,7 @@ final class ExecutionHandlers {
   }
 
   private static String closeRun(Decision decision, String runId) {
-    if (decision.hasOpenRun() && decision.getRun().getRunId().equals(runId)) {
-      TerminateHandler.terminateByServer(decision, "Delete workflow execution");
-    }
+    DeletionHandler.beginDeletion(decision, runId);
     return runId;
   }
 

@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.scenario;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_RUNNING;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -51,6 +52,32 @@ final class BatchEffectTest {
     assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
     assertThat(describeBatch(west).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
     assertThat(west.listRuns().size()).isEqualTo(isDeletion ? 0 : 2 * WORKFLOW_IDS.size());
+  }
+
+  /** A deletion terminates its run in a transition of its own, after which the query omits it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionThatIsInterruptedAfterItsTerminationIsCompleted(boolean failsOver) {
+    startWorkflows(AWAIT_END);
+    StartBatchOperationRequest.Builder request = createReset("ExecutionStatus = 'Running'");
+    request.getDeletionOperationBuilder();
+    startBatch(request);
+    scenario.waitUntil(
+        "a termination",
+        () ->
+            WORKFLOW_IDS.stream()
+                .map(workflowId -> requireNonNull(scenario.getLedger().findTree(workflowId)))
+                .anyMatch(tree -> !tree.getWinningTip().isOpen()));
+    scenario.getSite("east").cutPower();
+    if (failsOver) {
+      west.failOverByForce();
+    }
+
+    scenario.getSite("east").startNodes();
+    scenario.runFor(Duration.ofSeconds(40));
+
+    assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(west.listRuns()).isEmpty();
   }
 
   @Test
