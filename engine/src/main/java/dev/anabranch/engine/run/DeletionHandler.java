@@ -1,8 +1,8 @@
 package dev.anabranch.engine.run;
 
 import dev.anabranch.engine.child.Orphans;
-import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Deadlines;
+import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.state.RunState;
@@ -18,7 +18,9 @@ public final class DeletionHandler {
 
   private DeletionHandler() {}
 
-  /** Terminates the run {@code runId} if it is open. It is deleted even if the caller then fails. */
+  /**
+   * Terminates the run {@code runId} if it is open. It is deleted even if the caller then fails.
+   */
   public static void beginDeletion(Decision decision, String runId) {
     if (decision.hasOpenRun() && runId.equals(decision.getRun().getRunId())) {
       TerminateHandler.terminateByServer(decision, TERMINATION_REASON);

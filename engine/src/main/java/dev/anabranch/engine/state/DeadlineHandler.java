@@ -1,8 +1,8 @@
 package dev.anabranch.engine.state;
 
 import dev.anabranch.engine.activity.ActivityTimeouts;
-import dev.anabranch.engine.run.RunTimeouts;
 import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.run.RunTimeouts;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.task.WorkflowTaskTimeouts;
 import dev.anabranch.engine.timer.TimerHandler;

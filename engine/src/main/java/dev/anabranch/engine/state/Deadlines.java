@@ -2,8 +2,8 @@ package dev.anabranch.engine.state;
 
 import com.google.protobuf.Duration;
 import dev.anabranch.engine.activity.ActivityTimeouts;
-import dev.anabranch.engine.run.RunTimeouts;
 import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.run.RunTimeouts;
 import dev.anabranch.engine.task.WorkflowTaskTimeouts;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingTimer;

@@ -1,12 +1,16 @@
 package dev.anabranch.server.frontend;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.namespace.Authority;
+import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
@@ -15,12 +19,7 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.time.Duration;
 import java.util.List;
-import dev.anabranch.server.namespace.Authority;
-import dev.anabranch.server.namespace.NamespaceAuthority;
-
 import java.util.Optional;
-import com.google.common.collect.Comparators;
-import dev.anabranch.cluster.runtime.NodeClock;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -47,7 +46,8 @@ final class ReplicaReader {
   private final NodeClock clock;
   private final NamespaceAuthority authority;
 
-  ReplicaReader(WorkflowRouter router, EventLoop loop, NodeClock clock, NamespaceAuthority authority) {
+  ReplicaReader(
+      WorkflowRouter router, EventLoop loop, NodeClock clock, NamespaceAuthority authority) {
     this.authority = authority;
     this.clock = clock;
     this.router = router;

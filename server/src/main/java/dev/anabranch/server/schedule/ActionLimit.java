@@ -1,10 +1,14 @@
 package dev.anabranch.server.schedule;
 
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
+
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.ScheduleDefinition;
 import dev.anabranch.protocol.job.ScheduleProgress;
 import dev.anabranch.protocol.job.ScheduledAction;
+import java.util.List;
 
 /**
  * Counts the remaining actions of a schedule. Triggers and backfills use none.
@@ -12,6 +16,10 @@ import dev.anabranch.protocol.job.ScheduledAction;
  * <p>After a failover, the earlier site can have run any time that was due before the takeover.
  * Each such time reserves an action, whether or not this site starts it. A start, or an orphan that
  * has run to its end, uses a reservation. The others are returned when the lag window has closed.
+ *
+ * <p>If the actions do not suffice for all such times, the earlier site can have spent them on
+ * other times than this site would. Under a policy that skips times, the reserved ones then wait
+ * until all orphans are known.
  */
 record ActionLimit(ScheduleDefinition.Builder definition, ScheduleProgress.Builder progress) {
   boolean hasRemainingAction() {
@@ -28,9 +36,15 @@ record ActionLimit(ScheduleDefinition.Builder definition, ScheduleProgress.Build
         && hasRemainingAction()
         && decision.getContext().formatVersion() >= FormatVersions.VERSION_3
         && progress.getFailoverVersion() != decision.getFailoverVersion()) {
+      List<ScheduledAction> unreserved =
+          progress.getBufferedActionsList().stream()
+              .filter(action -> action.getManualRequestId().isEmpty() && !hasReservation(action))
+              .toList();
       progress
+          .setHasUnreservedTime(awaitsOrphans())
           .setFailoverVersion(decision.getFailoverVersion())
           .setTakeoverTimeMillis(decision.getTimeMillis());
+      unreserved.forEach(action -> tryReserveAction(action.getDueTimeMillis()));
     }
   }
 
@@ -40,11 +54,24 @@ record ActionLimit(ScheduleDefinition.Builder definition, ScheduleProgress.Build
       return true;
     }
     if (!hasRemainingAction()) {
+      progress.setHasUnreservedTime(true);
       return false;
     }
     addRemainingActions(-1);
     progress.setReservedActionCount(progress.getReservedActionCount() + 1);
     return true;
+  }
+
+  boolean awaitsOrphans() {
+    return progress.getHasUnreservedTime() && progress.getReservedActionCount() > 0;
+  }
+
+  /** Returns whether {@code action} must stay in the buffer until all orphans are known. */
+  boolean withholdsAction(ScheduledAction action) {
+    return awaitsOrphans()
+        && action.getManualRequestId().isEmpty()
+        && action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
+        && action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
   }
 
   void countAction(ScheduledAction action) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ChildOrphaned;
 import dev.anabranch.server.partition.Partition;
@@ -52,6 +53,12 @@ record OrphanStates(Map<String, Optional<ClosedWorkflow>> outcomesByStartId, boo
             isComplete,
             (outcomes, complete) ->
                 new OrphanStates(indexOutcomes(state, orphans, outcomes), complete));
+  }
+
+  boolean knowsAllOrphans(Decision decision) {
+    return isComplete
+        && decision.getState().getOrphanedChildrenList().stream()
+            .allMatch(orphan -> isKnown(orphan.getMessageId()));
   }
 
   boolean isKnown(String startId) {

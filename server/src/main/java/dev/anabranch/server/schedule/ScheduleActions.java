@@ -59,7 +59,9 @@ final class ScheduleActions {
         continue;
       }
       ScheduleOverlapPolicy policy = action.getOverlapPolicy();
-      if (policy == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
+      if (schedule.getActionLimit().withholdsAction(action)) {
+        progress.addBufferedActions(action);
+      } else if (policy == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
         starts.add(action);
       } else if (!isRunning && (exclusiveStart == null || stopsOtherWorkflow(policy))) {
         exclusiveStart = action;
@@ -80,8 +82,8 @@ final class ScheduleActions {
   }
 
   /**
-   * Call it once a close is confirmed. A time that only this wait has buffered keeps the catch-up
-   * window.
+   * Call it once a close is confirmed, or all orphans are known. A time that only this wait has
+   * buffered keeps the catch-up window.
    */
   static void dropExpiredActions(ScheduleEditor schedule, long nowMillis) {
     ScheduleProgress.Builder progress = schedule.getProgress();
@@ -279,6 +281,7 @@ final class ScheduleActions {
   /** Returns whether a buffered action that can still start has {@code policy}. */
   static boolean hasBufferedPolicy(ScheduleEditor schedule, ScheduleOverlapPolicy policy) {
     return schedule.getProgress().getBufferedActionsList().stream()
+        .filter(action -> !schedule.getActionLimit().withholdsAction(action))
         .anyMatch(action -> action.getOverlapPolicy() == policy && canStart(schedule, action));
   }
 

@@ -143,6 +143,10 @@ final class ScheduleStep implements JobStep {
       rollbacks.trackReopenedWorkflows(lookup.reopened());
     }
     rollbacks.bufferOrphanedActions();
+    if (schedule.getActionLimit().awaitsOrphans() && lookup.orphans().knowsAllOrphans(decision)) {
+      schedule.getProgress().clearHasUnreservedTime();
+      ScheduleActions.dropExpiredActions(schedule, decision.getTimeMillis());
+    }
     if (lookup.orphans().isComplete() && decision.getState().getOrphanedChildrenCount() == 0) {
       schedule.getActionLimit().releaseReservations();
     }

@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.CancelHandler;
+import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.run.RunDescriptions;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.run.TerminateHandler;
-import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;

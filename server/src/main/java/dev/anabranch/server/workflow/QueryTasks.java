@@ -3,10 +3,12 @@ package dev.anabranch.server.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.TokenCodec;
+import dev.anabranch.engine.task.StartedWorkflowTask;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.state.RunState;
@@ -15,15 +17,13 @@ import dev.anabranch.server.partition.HistoryReader;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
+import io.temporal.api.history.v1.History;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
 import java.util.List;
-import dev.anabranch.engine.task.StartedWorkflowTask;
-import io.temporal.api.history.v1.History;
-import io.temporal.api.history.v1.HistoryEvent;
-import dev.anabranch.cluster.storage.StoredRows;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -27,11 +27,14 @@ import dev.anabranch.server.matching.PollClaim;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.matching.TaskBacklog;
+import dev.anabranch.server.partition.HistoryPage;
+import dev.anabranch.server.partition.HistoryReader;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.TaskQueueType;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -40,11 +43,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import io.temporal.api.history.v1.HistoryEvent;
-import dev.anabranch.server.partition.HistoryPage;
-import dev.anabranch.server.partition.HistoryReader;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -37,6 +37,8 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** East edits or runs a schedule while its replication is cut, and west takes over by force. */
 final class StrandedScheduleEditTest {
@@ -128,6 +130,33 @@ final class StrandedScheduleEditTest {
     reconcileSites();
 
     assertThatThrownBy(() -> describeSchedule(west)).hasMessage("schedule not found");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void replacementDoesNotInheritAnEarlierPause(boolean isCut, boolean pausesByUpdate) {
+    createSchedule(scenario, createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP));
+    if (isCut) {
+      cutReplication();
+    } else {
+      scenario.awaitReplication();
+      scenario.getSite("east").holdReplication();
+    }
+    if (pausesByUpdate) {
+      updateSchedule(east, each -> each.getStateBuilder().setPaused(true));
+    } else {
+      patchSchedule(east, SchedulePatch.newBuilder().setPause("before the deletion"));
+    }
+    deleteSchedule(east);
+    createSchedule(scenario, createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL));
+
+    west.failOverByForce();
+    reconcileSites();
+
+    Schedule schedule = describeSchedule(west).getSchedule();
+    assertThat(schedule.getPolicies().getOverlapPolicy())
+        .isEqualTo(SCHEDULE_OVERLAP_POLICY_ALLOW_ALL);
+    assertThat(schedule.getState().getPaused()).isFalse();
   }
 
   @Test
