@@ -6,5 +6,6 @@
 - **Fix:** The worker gets such a task with the time, history size and continue-as-new suggestion of the previous one (`QueryTasks.backdateTask`).
 - **Rejected on paper:** Waiting for confirmation, which would fail the queries of most idle workflows under lag.
 - **Test:** `QueryTaskTest.speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows`
+- **Simulator:** Its invariants accept a transient event with exactly these values (`TransientEvents.backdate`).
 - **Cost:** One more read of the history for such a query.
 - **Remains:** The history length is an event ID, so that worker sees a length that is higher by 3 in the previous task.

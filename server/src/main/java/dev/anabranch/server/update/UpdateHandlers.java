@@ -57,14 +57,11 @@ final class UpdateHandlers {
               return StartResult.fromRun(decision.getRun(), /* started= */ false);
             })
         .thenCompose(admission -> awaitStage(call, request, admission))
-        .exceptionallyCompose(failure -> findUpdateOfEarlierRun(call, request, failure));
+        .exceptionallyCompose(failure -> findUpdateOfLostRun(call, request, failure));
   }
 
-  /**
-   * The first attempt of a request that names a closed or rolled-back run can have moved to another
-   * run.
-   */
-  private static CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfEarlierRun(
+  /** The first attempt of a request that names a rolled-back run can have moved to another run. */
+  private static CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfLostRun(
       LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
     String runId =
         request.getWorkflowExecution().getRunId().isEmpty()
@@ -86,38 +83,11 @@ final class UpdateHandlers {
             run ->
                 RollbackTermination.LOST_START.matchesEvent(run.getCloseEvent())
                     ? findReinjectedUpdate(call, waiter, reference, failure)
-                    : followUpdate(call, waiter, request, run, failure))
+                    : failedFuture(failure))
         .exceptionallyCompose(
             error ->
                 failedFuture(
                     ApiException.fromFailure(error).getCode() == Code.NOT_FOUND ? failure : error));
-  }
-
-  /** Waits for the update if {@code request} names {@code run}, and that run has admitted it. */
-  private static CompletableFuture<UpdateWorkflowExecutionResponse> followUpdate(
-      LeaderCall call,
-      UpdateWaiter waiter,
-      UpdateWorkflowExecutionRequest request,
-      RunState run,
-      Throwable failure) {
-    String runId = run.getRunId();
-    String firstRunId = Runs.getFirstRunId(run);
-    boolean isNamed =
-        runId.equals(request.getWorkflowExecution().getRunId())
-            && List.of("", firstRunId).contains(request.getFirstExecutionRunId());
-    if (!isNamed
-        || !Updates.hasUpdate(run, getUpdateId(request))
-        || RollbackTermination.isRollbackEvent(run.getCloseEvent())) {
-      return failedFuture(failure);
-    }
-    return call.makeDecision(
-            decision -> {
-              if (Runs.getFirstRunId(decision.getRun()).equals(firstRunId)) {
-                UpdateHandler.renewAdmission(decision, getUpdateId(request));
-              }
-              return runId;
-            })
-        .thenCompose(waiter::findUpdate);
   }
 
   static CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(

@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.invariant;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
+import dev.anabranch.protocol.transition.TransitionRecord;
 
 /** Recognizes the events of a workflow task that workers see before they are stored, if ever. */
 final class TransientEvents {
@@ -31,6 +32,34 @@ final class TransientEvents {
     }
     return lastStoredEvent.getTransition().getTree().getTransitions().stream()
         .flatMap(transition -> transition.getRecords().stream())
-        .anyMatch(record -> record.hasTransientEvent() && record.getTransientEvent().equals(event));
+        .filter(TransitionRecord::hasTransientEvent)
+        .map(TransitionRecord::getTransientEvent)
+        .filter(recorded -> recorded.getEventId() == event.getEventId())
+        .anyMatch(
+            recorded -> recorded.equals(event) || backdate(lastStoredEvent, recorded).equals(event));
+  }
+
+  /** A query task that directly follows a completed task has the values of that task's start. */
+  private static HistoryEvent backdate(RunEvent lastStoredEvent, HistoryEvent recorded) {
+    boolean isStart = recorded.hasWorkflowTaskStartedEventAttributes();
+    long completedId = recorded.getEventId() - (isStart ? 2 : 1);
+    if (completedId < 2 || completedId > lastStoredEvent.getEvent().getEventId()) {
+      return recorded;
+    }
+    HistoryEvent completed = lastStoredEvent.getEventById(completedId).getEvent();
+    if (!completed.hasWorkflowTaskCompletedEventAttributes()) {
+      return recorded;
+    }
+    HistoryEvent previous = lastStoredEvent.getEventById(completedId - 1).getEvent();
+    HistoryEvent.Builder expected = recorded.toBuilder().setEventTime(previous.getEventTime());
+    if (isStart) {
+      var start = recorded.getWorkflowTaskStartedEventAttributes();
+      expected.setWorkflowTaskStartedEventAttributes(
+          previous.getWorkflowTaskStartedEventAttributes().toBuilder()
+              .setScheduledEventId(start.getScheduledEventId())
+              .setIdentity(start.getIdentity())
+              .setRequestId(start.getRequestId()));
+    }
+    return expected.build();
   }
 }
