@@ -8,6 +8,7 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateHandler;
@@ -53,11 +54,46 @@ final class UpdateHandlers {
             call.isRetry(),
             List.of(),
             decision -> {
-              UpdateHandler.admitUpdate(decision, request);
+              if (mayHaveMoved(request, decision.getRun())) {
+                UpdateHandler.renewAdmission(decision, getUpdateId(request));
+              } else {
+                UpdateHandler.admitUpdate(decision, request);
+              }
               return StartResult.fromRun(decision.getRun(), /* started= */ false);
             })
+        .thenCompose(admission -> requireNamedChain(call, request, admission))
         .thenCompose(admission -> awaitStage(call, request, admission))
         .exceptionallyCompose(failure -> findUpdateOfLostRun(call, request, failure));
+  }
+
+  /** Returns whether {@code currentRun} has the update of a request that names another run. */
+  private static boolean mayHaveMoved(UpdateWorkflowExecutionRequest request, RunState currentRun) {
+    String firstRunId = request.getFirstExecutionRunId();
+    return namesOtherRun(request, currentRun.getRunId())
+        && (firstRunId.isEmpty() || firstRunId.equals(Runs.getFirstRunId(currentRun)))
+        && Updates.hasUpdate(currentRun, getUpdateId(request));
+  }
+
+  private static boolean namesOtherRun(UpdateWorkflowExecutionRequest request, String runId) {
+    String namedRunId = request.getWorkflowExecution().getRunId();
+    return !namedRunId.isEmpty() && !namedRunId.equals(runId);
+  }
+
+  /** An update moves only within its chain. Another chain can have an update with the same ID. */
+  private static CompletableFuture<Admission> requireNamedChain(
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Admission admission) {
+    if (admission.originalId() != null || !namesOtherRun(request, admission.run().runId())) {
+      return completedFuture(admission);
+    }
+    return call.getPartition()
+        .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
+        .thenApply(
+            namedRun -> {
+              if (!Runs.getFirstRunId(namedRun).equals(admission.run().firstRunId())) {
+                throw Errors.createRunClosed();
+              }
+              return admission;
+            });
   }
 
   /** The first attempt of a request that names a rolled-back run can have moved to another run. */

@@ -1,9 +1,9 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
-import dev.anabranch.protocol.transition.TransitionRecord;
 
 /** Recognizes the events of a workflow task that workers see before they are stored, if ever. */
 final class TransientEvents {
@@ -36,7 +36,8 @@ final class TransientEvents {
         .map(TransitionRecord::getTransientEvent)
         .filter(recorded -> recorded.getEventId() == event.getEventId())
         .anyMatch(
-            recorded -> recorded.equals(event) || backdate(lastStoredEvent, recorded).equals(event));
+            recorded ->
+                recorded.equals(event) || backdate(lastStoredEvent, recorded).equals(event));
   }
 
   /** A query task that directly follows a completed task has the values of that task's start. */
