@@ -102,7 +102,8 @@ final class UnhandledSignals {
   private static List<HistoryEvent> listUnhandled(
       RunHistory history, Predicate<WorkflowExecutionSignaledEventAttributes> includesCopy) {
     RunState run = history.run();
-    boolean isCopy = !run.getOrigin().getBaseRunId().isEmpty();
+    // The first completed task has handled all copies, so later signals are the run's own.
+    boolean isCopy = awaitsTaskAfterReset(run);
     List<HistoryEvent> signals = new ArrayList<>();
     for (HistoryEvent event : history.events()) {
       if (event.hasWorkflowTaskScheduledEventAttributes()) {

@@ -21,8 +21,10 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,6 +196,43 @@ class ResetBeforeRetryTest extends ThreeSiteFixture {
         signalCount += sendEqualSignals(random.nextInt(2));
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void resetRunHasTheSignalsOfItsBaseAndThenTheOtherUnhandledOnes(long seed) {
+    Random random = new Random(seed);
+    List<String> runIds =
+        new ArrayList<>(List.of(east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE)));
+    completeTask();
+    List<String> unhandled = new ArrayList<>();
+
+    for (int index = 0; index < 20; index++) {
+      if (random.nextInt(3) > 0) {
+        unhandled.add(sendSignal(east, "quote"));
+      }
+      String baseRunId = runIds.get(Math.max(0, runIds.size() - 1 - random.nextInt(5)));
+      Set<String> expected = new LinkedHashSet<>(listSignals(baseRunId));
+      expected.addAll(unhandled);
+
+      runIds.add(resetRun(baseRunId));
+
+      assertThat(listSignals(runIds.getLast())).containsExactlyElementsOf(expected);
+      if (random.nextInt(3) == 0) {
+        completeTask();
+        unhandled.clear();
+      }
+    }
+  }
+
+  private void completeTask() {
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+            RespondWorkflowTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(pollWorkflowTask(east).getTaskToken())
+                .build());
   }
 
   @Test
