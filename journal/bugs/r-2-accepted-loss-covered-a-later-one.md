@@ -8,4 +8,4 @@
   controller chose the second before it had heard of the first one's consent. A new consent now restarts that node's 5 s of required uptime.
 - **Test.** `LostPartitionTest.acceptedLossDoesNotCoverALaterIncident`.
 - **Cost.** None.
-- **Not changed.** For the life of that process, a replica that it creates does not count as created empty. That is from the code, and was not reproduced.
+- **Another sibling** is in `accepted-loss-elects-former-member.md`.

@@ -63,11 +63,14 @@ final class Replica {
     var loader =
         new EntryLoader(
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
-    log = new ReplicaLog(recovered, host.writeAheadLog(), loader, host.witness()::isDiskStalled);
+    log =
+        new ReplicaLog(
+            recovered,
+            host.writeAheadLog(),
+            loader,
+            host.witness()::isDiskStalled,
+            host.options().acceptsDataLoss());
     recovered.reconcileDisk(log, rows);
-    if (host.options().acceptsDataLoss()) {
-      log.clearCreatedEmpty();
-    }
     lineage = group.equals(GroupId.GLOBAL_METADATA) ? new GlobalLineage(host, log) : null;
     truncator = new LogTruncator(log);
     applier = new EntryApplier(group, log, rows, this::requestCycle);

@@ -35,6 +35,7 @@ final class ReplicaLog implements RaftStorage {
   private final EntryCache cache = new EntryCache();
   private final EntryLoader loader;
   private final BooleanSupplier isDiskStalled;
+  private final boolean acceptsDataLoss;
   private HardState hardState;
   private long durableIndex;
   private long rewrittenIndex;
@@ -46,7 +47,9 @@ final class ReplicaLog implements RaftStorage {
       RecoveredReplica recovered,
       WriteAheadLog writeAheadLog,
       EntryLoader loader,
-      BooleanSupplier isDiskStalled) {
+      BooleanSupplier isDiskStalled,
+      boolean acceptsDataLoss) {
+    this.acceptsDataLoss = acceptsDataLoss;
     this.writeAheadLog = writeAheadLog;
     this.loader = loader;
     this.isDiskStalled = isDiskStalled;
@@ -93,9 +96,10 @@ final class ReplicaLog implements RaftStorage {
     saveHardState(hardState.toBuilder().setAdmissionFloor(floor).build());
   }
 
+  /** The stored flag stays set, so that {@code acceptsDataLoss} applies to this process only. */
   @Override
   public boolean isCreatedEmpty() {
-    return hardState.getCreatedEmpty();
+    return hardState.getCreatedEmpty() && !acceptsDataLoss;
   }
 
   @Override
@@ -104,7 +108,7 @@ final class ReplicaLog implements RaftStorage {
   }
 
   void clearCreatedEmpty() {
-    if (isCreatedEmpty()) {
+    if (hardState.getCreatedEmpty()) {
       saveHardState(hardState.toBuilder().clearCreatedEmpty().build());
     }
   }

@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.consensus;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.anabranch.cluster.consensus.raft.EntryIds;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.transport.NodeId;
@@ -9,7 +10,9 @@ import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.RaftMessageBatch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -35,6 +38,13 @@ final class ReplicaLoop {
   private final MessageOutbox outbox;
   private final Executor bulkReadExecutor;
   private final SortedMap<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+
+  /**
+   * The newest removal notice of each group, if this process accepts data loss. Its empty replicas
+   * count in elections, so a replica that is created later must not vote for a log before it.
+   */
+  private final Map<Integer, ReceivedNotice> noticesByGroup = new HashMap<>();
+
   private List<Replica> queuedReplicas = new ArrayList<>();
   private boolean isUrgentCycleQueued;
   private long tickNumber;
@@ -121,6 +131,10 @@ final class ReplicaLoop {
 
   void handleMessages(NodeId source, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
+      if (message.hasRemovalNotice() && host.options().acceptsDataLoss()) {
+        noticesByGroup.merge(
+            message.getGroup(), new ReceivedNotice(source, message), ReceivedNotice::selectNewer);
+      }
       if (!message.hasRemovalNotice() || replicas.containsKey(message.getGroup())) {
         getOrAddReplica(message.getGroup()).handleMessage(source, message);
       }
@@ -156,6 +170,10 @@ final class ReplicaLoop {
   private Replica addReplica(RecoveredReplica recovered) {
     var replica = new Replica(host, this, recovered);
     replicas.put(recovered.group().getNumber(), replica);
+    ReceivedNotice notice = noticesByGroup.get(recovered.group().getNumber());
+    if (notice != null) {
+      replica.handleMessage(notice.source(), notice.message());
+    }
     replica.requestCycle();
     return replica;
   }
@@ -207,6 +225,13 @@ final class ReplicaLoop {
       host.store()
           .write(
               batch -> cycleReplicas.forEach(replica -> replica.getApplier().applyEntries(batch)));
+    }
+  }
+
+  private record ReceivedNotice(NodeId source, RaftMessage message) {
+    ReceivedNotice selectNewer(ReceivedNotice other) {
+      int order = EntryIds.compare(other.message.getRemovalNotice(), message.getRemovalNotice());
+      return order > 0 ? other : this;
     }
   }
 }

@@ -89,6 +89,65 @@ class MemberChangeTest {
     cluster.verifyConvergence();
   }
 
+  /** The drop replaces the replica that has received the notices. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptedDataLossDoesNotCoverAGroupThatHasSentARemovalNotice(boolean hasDroppedReplica) {
+    wipeFormerMembers();
+    cluster.startNode(NODES.get(1), SMALL_LOG.withAcceptsDataLoss(true));
+    cluster.startNode(NODES.get(2));
+    cluster.getScheduler().runFor(Duration.ofSeconds(5));
+
+    cutOffFormerMembers();
+    if (hasDroppedReplica) {
+      cluster.getScheduler().runFor(Duration.ofSeconds(1));
+      awaitResult(cluster.getHost(NODES.get(1)).dropReplica(GROUP));
+    }
+    cluster.getMachine(NODES.get(0)).resumeProcess();
+
+    verifyFormerMembersElectNoLeader();
+    cluster.getNetwork().healAll();
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void acceptedDataLossEndsWithItsProcess() {
+    wipeFormerMembers();
+    cutOffFormerMembers();
+    cluster.startNode(NODES.get(1), SMALL_LOG.withAcceptsDataLoss(true));
+    cluster.getMachine(NODES.get(0)).resumeProcess();
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+    assertThat(cluster.findStatus(NODES.get(1), GROUP)).isPresent();
+
+    cluster.getMachine(NODES.get(0)).killProcess();
+    cluster.getMachine(NODES.get(1)).killProcess();
+    NODES.subList(0, 3).forEach(cluster::startNode);
+
+    verifyFormerMembersElectNoLeader();
+  }
+
+  /** The first founder is paused while all three are replaced. The other two lose their disks. */
+  private void wipeFormerMembers() {
+    cluster
+        .getNetwork()
+        .cutRoutes(route -> isBetween(route, NODES.subList(0, 1), NODES.subList(3, 6)));
+    cluster.getMachine(NODES.get(0)).pauseProcess();
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+    awaitResult(getLeaderHost().removeMember(GROUP, NODES.get(0)));
+    replaceMember(NODES.get(1), NODES.get(3));
+    replaceMember(NODES.get(2), NODES.get(4));
+    for (NodeId removed : NODES.subList(1, 3)) {
+      cluster.getMachine(removed).killProcess();
+      cluster.getMachine(removed).getDisk().wipe();
+    }
+  }
+
+  private void cutOffFormerMembers() {
+    cluster
+        .getNetwork()
+        .cutRoutes(route -> isBetween(route, NODES.subList(0, 3), NODES.subList(3, 6)));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne(boolean hasPowerCut) {
