@@ -30,10 +30,8 @@ One copy is enough if the second node has an empty disk and the third kept its o
 The first execution is then a power cut in which one node loses its disk, which must resume unattended too. Fewer faults cannot do it: two of A, B and C have stored the first
 change of members, and one that remembers it refuses its vote or wins the election. So two of the three must lose data, which is outside the assumptions.
 
-With several sites that state exists; see `former-nodes-register-as-their-site.md`. Former nodes that reach no other site serve nothing, like any site that restarts while isolated.
-Those that do are refused while the current nodes hold the lease. If the current nodes are cut off from the other sites too, a third execution applies: D, E and F are destroyed,
-and the site is started on its copies. It must resume, and all running nodes receive the same messages.
+With several sites that state exists; see `former-nodes-replace-an-isolated-site.md`. Former nodes that reach no other site serve nothing, like any site that restarts while isolated,
+and those that do are refused. The argument applies there only if the site had no lease from the move until their return, because the other sites then know nothing of it.
 
 Another model checked this argument for a fix that waits or refuses. With one site, the copies precede every change of members, so no rule about such changes reaches them. Only an
-operator's consent after each restart of all nodes would. With several sites, the global leader could refuse nodes that it knows to be replaced until an operator retires the site. That
-would make the third execution need an operator, and was not tried.
+operator's consent after each restart of all nodes would.

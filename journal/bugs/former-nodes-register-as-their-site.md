@@ -8,5 +8,5 @@
   One that has had the lease can still register again, so that a site that was isolated meanwhile displaces such nodes as before.
 - **Test.** `DuplicateSiteTest`. Both cases failed before.
 - **Remaining.** Such nodes still elect leaders among themselves. They serve if the deployment
-  has one site, or if the live nodes have no lease either: both look exactly like a restart or a restore.
+  has one site. For live nodes without a lease, see `former-nodes-replace-an-isolated-site.md`.
 - **Cost.** A site that starts with empty or restored disks within 5 s of its stop registers when its former lease has ended.

@@ -14,5 +14,5 @@
   start would be in the same service definition at the second.
 - **Waiting or refusing** was considered again by another model. Any wait that these founders can end alone has the same flaw. The only exact rule is that no site is founded
   until an operator sends a command to its running nodes. That is possible, but ends the unattended first start and the unattended rebuild of a wiped site, so it was not built.
-- **With several sites,** such founders serve nothing while the site holds its lease, or while they reach no other site; see `former-nodes-register-as-their-site.md`.
+- **With several sites,** such founders serve nothing; see `former-nodes-register-as-their-site.md` and `former-nodes-replace-an-isolated-site.md`.
 - **Cost.** The first start of a site takes up to 2 s longer, except for `anabranch dev`.

@@ -107,6 +107,18 @@ final class ClusterView implements Topology {
   }
 
   @Override
+  public List<NodeId> getMetadataVoters() {
+    ReplicaStatus status = replicaStatuses.get(GroupId.SITE_METADATA);
+    return status == null ? List.of() : ImmutableList.sortedCopyOf(status.voters());
+  }
+
+  @Override
+  public boolean isStartedFromBackup() {
+    String backupId = options.restore().getBackupId();
+    return !backupId.isEmpty() && backupId.equals(state.getRestore().getBackupId());
+  }
+
+  @Override
   public List<NodeId> getGlobalVoters() {
     ReplicaStatus status = replicaStatuses.get(GroupId.GLOBAL_METADATA);
     List<NodeId> voters =

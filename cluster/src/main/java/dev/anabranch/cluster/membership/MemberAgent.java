@@ -279,6 +279,7 @@ final class MemberAgent {
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
             .setFoundingId(view.getState().getFoundingId())
+            .addAllMetadataVoters(view.getState().getMetadataVotersList())
             .setAcceptsDataLoss(replicaHost.acceptsDataLoss() && !hasHadAllPartitions)
             .setWarmingUp(warmingUp)
             .setStopping(stopping);
@@ -314,8 +315,15 @@ final class MemberAgent {
   private void applyResponse(HeartbeatResponse response) {
     if (response.getOtherFounding()) {
       String reason =
-          "this data directory belongs to another founding of site %s than that of its metadata leader; start the node with an empty data directory"
+          "this data directory belongs to another founding of site %s than that of its metadata leader; if the leader's founding is the intended one, start the node with an empty data directory"
               .formatted(localNode.site());
+      runtime.halt(reason, new IllegalStateException(reason));
+      return;
+    }
+    if (response.getOutdatedLeader()) {
+      String reason =
+          "the metadata leader of site %s runs on disk copies from before the site moved to the nodes %s; stop either the nodes on those copies or the later ones, and empty their data directories"
+              .formatted(localNode.site(), view.getState().getMetadataVotersList());
       runtime.halt(reason, new IllegalStateException(reason));
       return;
     }

@@ -71,7 +71,8 @@ public final class Membership {
             transport,
             router,
             view,
-            () -> hasLease.getAsBoolean()));
+            () -> hasLease.getAsBoolean(),
+            runtime::halt));
     for (GroupKind kind : GroupKind.values()) {
       hostReconciler(kind, runtime.getClock());
     }

@@ -21,10 +21,12 @@ import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -62,6 +64,8 @@ final class SiteController implements GroupLeader {
   private final SlowNodeDetector slowNodeDetector;
   private final LostPartitionDetector lostPartitionDetector;
   private final RandomGenerator random;
+  private final BooleanSupplier hasLease;
+  private final BiConsumer<String, Throwable> haltHandler;
   private long tickCount;
   private SiteState stagedState;
   private SiteState committedState;
@@ -71,6 +75,8 @@ final class SiteController implements GroupLeader {
     this.options = context.options();
     this.view = context.view();
     this.random = context.random();
+    this.hasLease = context.hasLease();
+    this.haltHandler = context.haltHandler();
     this.transport = context.transport();
     this.site = options.localNode().site();
     this.tracker = new MemberTracker(context.clock(), view);
@@ -96,7 +102,8 @@ final class SiteController implements GroupLeader {
       Transport transport,
       GroupRouter router,
       ClusterView view,
-      BooleanSupplier hasLease) {}
+      BooleanSupplier hasLease,
+      BiConsumer<String, Throwable> haltHandler) {}
 
   /** The founding state is not stored: every founder has it, and the first change stores a row. */
   static CompletableFuture<SiteController> loadController(LeaderSession session, Context context) {
@@ -122,6 +129,9 @@ final class SiteController implements GroupLeader {
         && request.getFoundingId() != committedState.getFoundingId()) {
       return CompletableFuture.completedFuture(
           HeartbeatResponse.newBuilder().setOtherFounding(true).build());
+    }
+    if (hasUnknownVoters(request)) {
+      return CompletableFuture.completedFuture(refuseLaterNode(request));
     }
     tracker.recordHeartbeat(request);
     registerMember(request.getMember());
@@ -199,6 +209,47 @@ final class SiteController implements GroupLeader {
     return row == null ? foundingState : StoredRows.parseRow(SiteState.parser(), row);
   }
 
+  /**
+   * Returns whether most of the sender's metadata voters have never been voters here. This group
+   * then consists of former voters on disk copies, and the sender can have the site's current data.
+   */
+  private boolean hasUnknownVoters(HeartbeatRequest request) {
+    long unknownCount =
+        request.getMetadataVotersList().stream()
+            .filter(name -> !stagedState.getPastMetadataVotersList().contains(name))
+            .count();
+    return request.getFoundingId() != 0
+        && request.getFoundingId() == stagedState.getFoundingId()
+        && 2 * unknownCount > request.getMetadataVotersCount();
+  }
+
+  /**
+   * One of the two nodes halts, so that neither deletes a replica. It is the sender if this group
+   * can have acknowledged writes. The other sites grant former voters no lease.
+   */
+  private HeartbeatResponse refuseLaterNode(HeartbeatRequest request) {
+    if (hasLease.getAsBoolean()) {
+      return HeartbeatResponse.newBuilder().setOutdatedLeader(true).build();
+    }
+    String reason =
+        "this data directory is an old copy: node %s shows that site %s has since moved to the nodes %s; start this node with an empty data directory"
+            .formatted(request.getMember().getName(), site, request.getMetadataVotersList());
+    haltHandler.accept(reason, new IllegalStateException(reason));
+    throw new ApiException(Code.UNAVAILABLE, reason);
+  }
+
+  private void recordMetadataVoters() {
+    List<String> names = view.getMetadataVoters().stream().map(NodeId::name).toList();
+    if (!names.equals(stagedState.getMetadataVotersList())) {
+      SiteState.Builder state =
+          stagedState.toBuilder().clearMetadataVoters().addAllMetadataVoters(names);
+      names.stream()
+          .filter(name -> !stagedState.getPastMetadataVotersList().contains(name))
+          .forEach(state::addPastMetadataVoters);
+      stageState(state.build());
+    }
+  }
+
   private void checkReplaceable(String name, SiteState state) {
     if (isPlaced(SiteStates.updatePlacements(state), name)) {
       throw new ApiException(
@@ -233,6 +284,9 @@ final class SiteController implements GroupLeader {
     }
     if (!stagedState.getFounding() && stagedState.getFoundingId() == 0) {
       stageState(stagedState.toBuilder().setFoundingId(UPGRADED_FOUNDING_ID).build());
+    }
+    if (!stagedState.getFounding()) {
+      recordMetadataVoters();
     }
     if (++tickCount % TICKS_PER_ANNOUNCEMENT == 0) {
       announceToSilentMembers();

@@ -28,6 +28,14 @@ public interface Topology {
   /** Returns whether {@code node} of the local site is evicted because it is slow. */
   boolean isEvicted(NodeId node);
 
+  /**
+   * Returns the voters in this node's replica of the site metadata group, sorted, if it has one.
+   */
+  List<NodeId> getMetadataVoters();
+
+  /** Returns whether this process has started with the backup from which its site was founded. */
+  boolean isStartedFromBackup();
+
   /** Returns the voters of the global metadata group: up to three per site. */
   List<NodeId> getGlobalVoters();
 }

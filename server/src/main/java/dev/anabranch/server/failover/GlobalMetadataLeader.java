@@ -151,6 +151,9 @@ final class GlobalMetadataLeader implements GroupLeader {
       case START_FAILOVER -> failoverRequests.startFailover(command.getStartFailover());
       case REGISTER_SITE ->
           stageChange(change -> siteEditor.registerSite(change, command.getRegisterSite()));
+      case RECORD_VOTERS ->
+          stageChange(
+              change -> MetadataVoterRecords.recordVoters(change, command.getRecordVoters()));
       case RENEW_VERSIONS ->
           stageChange(change -> siteEditor.renewVersions(change, command.getRenewVersions()));
       case RAISE_VERSION ->

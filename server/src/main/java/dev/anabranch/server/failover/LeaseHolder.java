@@ -12,16 +12,21 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.lease.GrantRequest;
 import dev.anabranch.protocol.lease.GrantResponse;
 import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.lease.SiteIdentity;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
+import dev.anabranch.protocol.namespace.MetadataVoters;
+import dev.anabranch.protocol.namespace.RecordVotersCommand;
 import dev.anabranch.protocol.namespace.RegisterSiteCommand;
+import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 import dev.anabranch.server.namespace.MetadataTable;
 import dev.anabranch.server.namespace.SurvivorDeclarations;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -43,6 +48,9 @@ final class LeaseHolder {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final int REFUSALS_PER_WARNING = 60;
 
+  /** A new metadata leader takes every member for live until it has missed 2 s of heartbeats. */
+  private static final int LIVENESS_ROUND_COUNT = 10;
+
   private final FailoverContext context;
   private final NodeClock clock;
   private final LeaderSession session;
@@ -50,7 +58,9 @@ final class LeaseHolder {
   private SiteIdentity identity;
   private boolean renewedSinceLastRound;
   private boolean registering;
+  private boolean isRecordingVoters;
   private int refusalCount;
+  private long roundCount;
   private long heldSinceNanos;
   private SurvivorDeclaration reportedDeclaration = SurvivorDeclaration.getDefaultInstance();
   private long declarationReportNanos;
@@ -67,7 +77,7 @@ final class LeaseHolder {
     this.session = session;
     this.siteDirectory = siteDirectory;
     this.identity = identity;
-    siteDirectory.expectIncarnation(context.getLocalSite(), identity.getIncarnation());
+    siteDirectory.expectIdentity(context.getLocalSite(), identity);
   }
 
   /** Returns the stored identity, whose incarnation is zero at a new site. */
@@ -88,9 +98,17 @@ final class LeaseHolder {
       continueInSession(siteDirectory.storeCachedDirectory(), _ -> {});
       return;
     }
+    roundCount++;
+    boolean hasRenewed = renewedSinceLastRound;
     if (identity.getIncarnation() == 0) {
       stageNewIncarnation();
-    } else if (renewedSinceLastRound) {
+    } else if (MetadataVoterRecords.isOutdatedCopy(getSiteRecord(), identity)) {
+      LOGGER.warn(
+          "The directory has seen renewal {} and this leader only {}; assuming restored disks",
+          getSiteRecord().getMetadataVoters().getRenewalCount(),
+          identity.getRenewalCount());
+      stageNewIncarnation();
+    } else if (hasRenewed) {
       // Only successful rounds count, so that a restored site cannot catch up while isolated.
       stageIdentity(identity.toBuilder().setRenewalCount(identity.getRenewalCount() + 1).build());
     }
@@ -102,6 +120,8 @@ final class LeaseHolder {
           boolean isRegistered = isRegistered(confirmedIdentity);
           if (!isRegistered) {
             registerIncarnation(confirmedIdentity);
+          } else if (hasRenewed) {
+            recordChangedVoters(confirmedIdentity);
           }
           if (context.isMultiSite()) {
             requestGrants(confirmedIdentity);
@@ -197,17 +217,44 @@ final class LeaseHolder {
   }
 
   private boolean isRefused() {
-    return context
-        .cache()
-        .getSnapshot()
-        .getSite(context.getLocalSite())
-        .getRefusedIncarnationsList()
-        .contains(identity.getIncarnation());
+    return getSiteRecord().getRefusedIncarnationsList().contains(identity.getIncarnation());
   }
 
   private boolean isRegistered(SiteIdentity requester) {
-    return context.cache().getSnapshot().getSite(context.getLocalSite()).getIncarnation()
-        == requester.getIncarnation();
+    return MetadataVoterRecords.isRegistered(getSiteRecord(), requester);
+  }
+
+  private SiteRecord getSiteRecord() {
+    return context.cache().getSnapshot().getSite(context.getLocalSite());
+  }
+
+  private MetadataVoters describeVoters(SiteIdentity requester) {
+    return MetadataVoters.newBuilder()
+        .addAllNames(Lists.transform(context.topology().getMetadataVoters(), NodeId::name))
+        .setRenewalCount(requester.getRenewalCount())
+        .build();
+  }
+
+  private void recordChangedVoters(SiteIdentity requester) {
+    MetadataVoters voters = describeVoters(requester);
+    if (isRecordingVoters
+        || context.cache().getSnapshot().getFormatVersion() < FormatVersions.VERSION_3
+        || voters.getNamesList().equals(getSiteRecord().getMetadataVoters().getNamesList())) {
+      return;
+    }
+    isRecordingVoters = true;
+    DirectoryCommand.Builder command =
+        DirectoryCommand.newBuilder()
+            .setRecordVoters(
+                RecordVotersCommand.newBuilder()
+                    .setSite(context.getLocalSite())
+                    .setIncarnation(requester.getIncarnation())
+                    .setMetadataVoters(voters));
+    Futures.handleOnLoop(
+        session.getLoop(),
+        context.directoryClient().sendCommand(command, CALL_TIMEOUT),
+        _ -> isRecordingVoters = false,
+        _ -> isRecordingVoters = false);
   }
 
   private void registerIncarnation(SiteIdentity requester) {
@@ -220,11 +267,18 @@ final class LeaseHolder {
       // A registration would discard the declaration, whose version this site's logs can contain.
       command.setCommitDeclaration(context.cache().getDeclaration());
     } else {
+      List<NodeId> liveNodes =
+          roundCount > LIVENESS_ROUND_COUNT
+              ? context.topology().getLiveNodes()
+              : context.topology().getMetadataVoters();
       command.setRegisterSite(
           RegisterSiteCommand.newBuilder()
               .setSite(context.getLocalSite())
               .setIncarnation(requester.getIncarnation())
               .setHadLease(requester.getRenewalCount() > 0)
+              .setMetadataVoters(describeVoters(requester))
+              .addAllLiveNodeNames(Lists.transform(liveNodes, NodeId::name))
+              .setFromBackup(context.topology().isStartedFromBackup())
               .addAllNodeNames(
                   Lists.transform(
                       context.topology().getNodes(context.getLocalSite()), NodeId::name)));
@@ -251,7 +305,7 @@ final class LeaseHolder {
 
   private void stageIdentity(SiteIdentity newIdentity) {
     identity = newIdentity;
-    siteDirectory.expectIncarnation(context.getLocalSite(), newIdentity.getIncarnation());
+    siteDirectory.expectIdentity(context.getLocalSite(), newIdentity);
     session.put(MetadataTable.SITE_IDENTITY.startKey().build(), newIdentity.toByteArray());
   }
 

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.lease.LeasePoll;
 import dev.anabranch.protocol.lease.LeaseUpdate;
+import dev.anabranch.protocol.lease.SiteIdentity;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
 import dev.anabranch.protocol.namespace.SiteRecord;
@@ -36,7 +37,8 @@ final class SiteDirectory {
   private @Nullable ScheduledTask pollTimeout;
   private long updateSequence;
   private boolean isRestartUnconfirmed;
-  private SiteRecord expectedSite = SiteRecord.getDefaultInstance();
+  private String localSite = "";
+  private SiteIdentity expectedIdentity = SiteIdentity.getDefaultInstance();
   private @Nullable Lease lease;
   private @Nullable SurvivorDeclaration declaration;
 
@@ -70,9 +72,10 @@ final class SiteDirectory {
             });
   }
 
-  /** Sets the incarnation that the directory must name before the site's nodes can write. */
-  void expectIncarnation(String site, long incarnation) {
-    expectedSite = SiteRecord.newBuilder().setName(site).setIncarnation(incarnation).build();
+  /** Sets the identity that the directory must name before the site's nodes can write. */
+  void expectIdentity(String site, SiteIdentity identity) {
+    localSite = site;
+    expectedIdentity = identity;
   }
 
   /** See {@link RestartConfirmation}. */
@@ -155,8 +158,8 @@ final class SiteDirectory {
   }
 
   boolean isSiteRegistered() {
-    long incarnation = store.getCommitted().getSite(expectedSite.getName()).getIncarnation();
-    return incarnation != 0 && incarnation == expectedSite.getIncarnation();
+    SiteRecord site = store.getCommitted().getSite(localSite);
+    return site.getIncarnation() != 0 && MetadataVoterRecords.isRegistered(site, expectedIdentity);
   }
 
   private record ParkedPoll(

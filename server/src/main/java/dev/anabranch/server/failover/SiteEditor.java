@@ -49,7 +49,11 @@ final class SiteEditor {
       return;
     }
     checkPredecessorStopped(previous, command);
-    change.putSite(createSuccessor(previous, command, change.getRevision()));
+    if (deploymentSites.size() > 1) {
+      MetadataVoterRecords.checkVotersPresent(previous, command);
+    }
+    SiteRecord successor = createSuccessor(previous, command, change.getRevision());
+    change.putSite(MetadataVoterRecords.addVoters(change, successor, command));
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (namespace.getRetiredSitesList().contains(site)) {
         change.putNamespace(setRetired(namespace, site, false));
@@ -166,7 +170,7 @@ final class SiteEditor {
 
   /**
    * Former nodes on old or empty disks that are cut off from the rest of their site look like its
-   * restore. Only the lease shows that the site lives on. An incarnation that has had the lease can
+   * restore. The lease shows that the site lives on. An incarnation that has had the lease can
    * return, because such nodes can have registered while it was isolated.
    */
   private void checkPredecessorStopped(SiteRecord previous, RegisterSiteCommand command) {

@@ -3,11 +3,14 @@ package dev.anabranch.tools.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -16,10 +19,17 @@ import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Other nodes have replaced east's founders. The founders return, and reach the other sites but not
@@ -28,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class DuplicateSiteTest {
   private static final String LOCAL_NAMESPACE = "local";
   private static final Duration SETTLING_TIME = Duration.ofSeconds(40);
+  private static final Duration DEAD_NODE_TIMEOUT = Duration.ofMinutes(5);
 
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(2).withAutomaticFailover(true));
@@ -37,31 +48,14 @@ final class DuplicateSiteTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void formerNodesServeNothingWhileTheSiteHasItsLease(boolean hasEmptyDisks) {
-    east.getClient()
-        .call(
-            AdminServiceGrpc.getCreateNamespaceMethod(),
-            CreateNamespaceRequest.newBuilder()
-                .setNamespace(LOCAL_NAMESPACE)
-                .setActiveSite("east")
-                .addSites("east")
-                .build());
+    createLocalNamespace();
     east.getClient().startWorkflow("shipment", new Step.AwaitSignal("released"));
     List<VirtualDisk.Image> images = east.copyDisks();
     replaceFounders();
     SimulatedNode currentNode = east.getNodes().getLast();
 
     NetworkFault cut = cutOffFounders();
-    east.expectSecondFounding();
-    for (int index = 0; index < founders.size(); index++) {
-      SimulatedNode founder = founders.get(index);
-      if (hasEmptyDisks) {
-        founder.getMachine().getDisk().wipe();
-        founder.getMachine().expectHalts(_ -> true);
-      } else {
-        founder.getMachine().getDisk().restoreImage(images.get(index));
-      }
-      founder.start();
-    }
+    startFounders(hasEmptyDisks ? List.of() : images);
     scenario.waitUntil("the founders have formed a site", founders.getFirst()::isReady);
 
     for (int step = 0; step < 100; step++) {
@@ -84,6 +78,219 @@ final class DuplicateSiteTest {
     scenario.awaitReplication();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerNodesServeNothingWhileTheSiteIsIsolated(boolean hasEmptyDisks) {
+    createLocalNamespace();
+    // The copies list a current node as a member.
+    SimulatedNode currentNode = east.addNode();
+    scenario.waitUntil("the added node is ready", currentNode::isReady);
+    List<VirtualDisk.Image> images = east.copyDisks();
+    replaceFounders();
+    ScenarioClient currentClient = createClient(currentNode, LOCAL_NAMESPACE);
+    currentClient.startWorkflow("shipment", new Step.AwaitSignal("released"));
+
+    NetworkFault cut = isolateCurrentNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+    startFounders(hasEmptyDisks ? List.of() : images);
+
+    verifyFoundersServeNothing();
+    currentClient.signalWorkflow("shipment", "released");
+    cut.heal();
+    scenario.runFor(SETTLING_TIME);
+    var description = createClient(currentNode, Scenario.NAMESPACE).describeNamespace();
+    assertThat(description.getLease().getRemainingMillis()).isPositive();
+    assertThat(currentClient.listRuns()).hasSize(1);
+  }
+
+  /** The current nodes seek their metadata leader at the dead members too. */
+  @Test
+  void currentNodesKeepTheirDataWhenTheyStartBesideFormerNodes() {
+    createLocalNamespace();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    List<SimulatedNode> currentNodes = addNodes();
+    for (SimulatedNode founder : founders) {
+      founder.getMachine().killProcess();
+      scenario.runFor(DEAD_NODE_TIMEOUT.plus(SETTLING_TIME));
+    }
+
+    restartBesideFounders(currentNodes, images, /* restartCount= */ 0);
+  }
+
+  /** Each restart raises the terms of the founders' groups, of which current nodes are members. */
+  @Test
+  @ExpectedToFail(
+      value = "A partition of former nodes overrides current replicas that its copy lists",
+      withExceptions = ApiException.class)
+  void currentNodesKeepTheirDataBesideCopiesThatListThem() {
+    createLocalNamespace();
+    List<SimulatedNode> currentNodes = addNodes();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    founders.forEach(this::removeNode);
+
+    restartBesideFounders(currentNodes, images, /* restartCount= */ 10);
+  }
+
+  /** No voter then remembers a renewal count that would show the disks to be copies. */
+  @Test
+  void formerNodesOnCopiesServeNothingAfterTheOtherSitesHaveRestarted() {
+    createLocalNamespace();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    replaceFounders();
+    isolateCurrentNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+    List<SimulatedSite> otherSites = scenario.getSites().subList(1, 3);
+    otherSites.forEach(SimulatedSite::killNodes);
+    otherSites.forEach(SimulatedSite::startNodes);
+    scenario.runFor(SETTLING_TIME);
+
+    startFounders(images);
+
+    verifyFoundersServeNothing();
+  }
+
+  @Test
+  void formerNodesReplaceALostSiteOnceItIsRetired() {
+    createLocalNamespace();
+    replaceFounders();
+    east.killNodes();
+    scenario.runFor(SETTLING_TIME);
+    startFounders(List.of());
+    verifyFoundersServeNothing();
+
+    scenario.expectLossOfConfirmedHistory();
+    scenario
+        .getSite("west")
+        .getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("east").build());
+
+    waitUntilFoundersServe();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerNodesResumeUnattendedTogetherWithTheCurrentOnes(boolean hasEmptyDisks) {
+    createLocalNamespace();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    replaceFounders();
+    east.killNodes();
+    east.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    // No other site has the local namespace.
+    scenario.expectLossOfConfirmedHistory();
+
+    startFounders(hasEmptyDisks ? List.of() : images);
+    east.startNodes();
+
+    waitUntilFoundersServe();
+  }
+
+  private List<SimulatedNode> addNodes() {
+    List<SimulatedNode> nodes = Stream.generate(east::addNode).limit(4).toList();
+    scenario.waitUntil(
+        "the added nodes are ready", () -> nodes.stream().allMatch(SimulatedNode::isReady));
+    return nodes;
+  }
+
+  /** The founders start on {@code images} while {@code currentNodes} are down. */
+  private void restartBesideFounders(
+      List<SimulatedNode> currentNodes, List<VirtualDisk.Image> images, int restartCount) {
+    createClient(currentNodes.getFirst(), LOCAL_NAMESPACE)
+        .startWorkflow("shipment", new Step.AwaitSignal("released"));
+    east.killNodes();
+    startFounders(images);
+    scenario.runFor(Duration.ofSeconds(6));
+    for (int index = 0; index < restartCount; index++) {
+      founders.forEach(founder -> founder.getMachine().killProcess());
+      founders.forEach(SimulatedNode::start);
+      scenario.runFor(Duration.ofSeconds(6));
+    }
+    founders.forEach(founder -> founder.getMachine().expectHalts(_ -> true));
+
+    // The founders have used the next terms of the current nodes.
+    east.expectSecondFounding();
+    currentNodes.forEach(SimulatedNode::start);
+    scenario.runFor(SETTLING_TIME);
+
+    createClient(currentNodes.getFirst(), LOCAL_NAMESPACE).signalWorkflow("shipment", "released");
+    assertThat(founders.stream().flatMap(node -> node.getMachine().getHaltCauses().stream()))
+        .isNotEmpty()
+        .allSatisfy(cause -> assertThat(cause).hasMessageContaining("is an old copy"));
+  }
+
+  private void createLocalNamespace() {
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getCreateNamespaceMethod(),
+            CreateNamespaceRequest.newBuilder()
+                .setNamespace(LOCAL_NAMESPACE)
+                .setActiveSite("east")
+                .addSites("east")
+                .build());
+  }
+
+  /** Wipes their disks if {@code images} is empty. */
+  private void startFounders(List<VirtualDisk.Image> images) {
+    east.expectSecondFounding();
+    for (int index = 0; index < founders.size(); index++) {
+      SimulatedNode founder = founders.get(index);
+      if (images.isEmpty()) {
+        founder.getMachine().getDisk().wipe();
+        founder.getMachine().expectHalts(_ -> true);
+      } else {
+        founder.getMachine().getDisk().restoreImage(images.get(index));
+      }
+      founder.start();
+    }
+  }
+
+  /** Sends a start to a founder every 50 ms. */
+  private void verifyFoundersServeNothing() {
+    ApiChannel channel = createClient(founders.getFirst(), LOCAL_NAMESPACE).getChannel();
+    var request =
+        scenario
+            .getContext(LOCAL_NAMESPACE)
+            .requests()
+            .createStart("probe", scenario.getScripts().registerScript(List.of()));
+    List<CompletableFuture<?>> starts = new ArrayList<>();
+    for (int index = 0; index < 800; index++) {
+      starts.add(
+          channel.call(
+              WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+              request,
+              Duration.ofSeconds(1)));
+      scenario.runFor(Duration.ofMillis(50));
+    }
+    assertThat(starts).noneMatch(start -> start.state() == Future.State.SUCCESS);
+    assertThat(founders).allMatch(SimulatedNode::isReady);
+    var duplicate = createClient(founders.getFirst(), Scenario.NAMESPACE).describeNamespace();
+    assertThat(duplicate.getLease().getRemainingMillis()).isZero();
+  }
+
+  private void waitUntilFoundersServe() {
+    scenario.waitUntil("the first founder is ready", founders.getFirst()::isReady);
+    ScenarioClient client = createClient(founders.getFirst(), Scenario.NAMESPACE);
+    client.pollUntil(
+        "east has its lease",
+        client::describeNamespace,
+        description -> description.getLease().getRemainingMillis() > 0);
+    assertThat(createClient(founders.getFirst(), LOCAL_NAMESPACE).startWorkflow("after-return"))
+        .isNotEmpty();
+  }
+
+  private NetworkFault isolateCurrentNodes() {
+    List<NodeId> currentIds =
+        east.getNodes().stream()
+            .filter(node -> !founders.contains(node))
+            .map(SimulatedNode::getNodeId)
+            .toList();
+    return scenario
+        .getNetwork()
+        .cutRoutes(
+            route -> currentIds.contains(route.source()) != currentIds.contains(route.target()));
+  }
+
   private ScenarioClient createClient(SimulatedNode node, String namespace) {
     return new ScenarioClient(
         scenario.getContext(namespace), node.getDirectAddress().openChannel(CallHeaders.JAVA_SDK));
@@ -99,19 +306,23 @@ final class DuplicateSiteTest {
                     && founderIds.contains(route.source()) != founderIds.contains(route.target()));
   }
 
+  private void removeNode(SimulatedNode node) {
+    east.getClient()
+        .call(
+            NodeServiceGrpc.getRemoveNodeMethod(),
+            NodeRequest.newBuilder().setName(node.getNodeId().name()).build());
+    scenario.runFor(SETTLING_TIME);
+    node.getMachine().killProcess();
+  }
+
   private void replaceFounders() {
     for (SimulatedNode founder : founders) {
       SimulatedNode replacement = east.addNode();
       scenario.waitUntil("the replacement is ready", replacement::isReady);
-      east.getClient()
-          .call(
-              NodeServiceGrpc.getRemoveNodeMethod(),
-              NodeRequest.newBuilder().setName(founder.getNodeId().name()).build());
-      scenario.runFor(SETTLING_TIME);
-      founder.getMachine().killProcess();
+      removeNode(founder);
     }
     // The founders reach the global leader only at another site.
-    for (SimulatedNode node : east.getNodes().subList(founders.size(), 2 * founders.size())) {
+    for (SimulatedNode node : east.getNodes().subList(founders.size(), east.getNodes().size())) {
       node.getMachine().killProcess();
       scenario.runFor(Duration.ofSeconds(3));
       node.start();

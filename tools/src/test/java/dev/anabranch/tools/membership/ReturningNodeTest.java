@@ -177,6 +177,43 @@ final class ReturningNodeTest {
     scenario.finish();
   }
 
+  /** The founders have formed a second group, because the current nodes were down. */
+  @Test
+  void currentNodesHaltWithTheirDataWhenTheyReachFoundersOnDiskCopies() {
+    List<VirtualDisk.Image> images = east.copyDisks();
+    replaceFounders(node -> node.getMachine().killProcess());
+    runWorkflow("after-copy");
+    List<SimulatedNode> currentNodes = east.getNodes().subList(3, 6);
+    east.killNodes();
+    east.expectSecondFounding();
+    scenario.expectLossOfGlobalLog();
+    scenario.expectLossOfConfirmedHistory();
+    for (int index = 0; index < founders.size(); index++) {
+      founders.get(index).getMachine().getDisk().restoreImage(images.get(index));
+      founders.get(index).start();
+    }
+    scenario.waitUntil("the founders are ready", founders.getFirst()::isReady);
+
+    for (SimulatedNode node : currentNodes) {
+      node.getMachine().expectHalts(_ -> true);
+      node.start();
+      scenario.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(currentNodes)
+        .allSatisfy(
+            node ->
+                assertThat(node.getMachine().getHaltCauses())
+                    .first()
+                    .asString()
+                    .contains("runs on disk copies"));
+    founders.forEach(node -> node.getMachine().killProcess());
+    east.expectSecondFounding();
+    scenario.expectLossOfGlobalLog();
+    currentNodes.forEach(SimulatedNode::start);
+    assertThat(east.getClient().listRuns()).hasSize(1);
+  }
+
   private static void startWithEmptyDisk(SimulatedNode node) {
     node.getMachine().getDisk().wipe();
     node.start();
