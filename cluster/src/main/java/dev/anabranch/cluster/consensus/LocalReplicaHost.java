@@ -39,14 +39,16 @@ public final class LocalReplicaHost implements ReplicaHost {
       new PeerMessageType<>("raft.partition", TrafficClass.DATA, RaftMessageBatch.parser());
 
   private final HostContext host;
+  private final boolean hasFoundCorruptLog;
   private List<RecoveredReplica> recoveredReplicas;
 
   /** The control loop, then the data loops. Empty until {@link #start}. */
   private volatile List<ReplicaLoop> replicaLoops = List.of();
 
-  private LocalReplicaHost(HostContext host, List<RecoveredReplica> recoveredReplicas) {
+  private LocalReplicaHost(HostContext host, DiskRecovery recovery) {
     this.host = host;
-    this.recoveredReplicas = recoveredReplicas;
+    hasFoundCorruptLog = recovery.hasLostRecords();
+    recoveredReplicas = recovery.replicas();
   }
 
   /**
@@ -88,7 +90,7 @@ public final class LocalReplicaHost implements ReplicaHost {
             new FoundingFilter(transport.getLocalNode().site()),
             options,
             deploymentFormat);
-    return new LocalReplicaHost(host, recovery.replicas());
+    return new LocalReplicaHost(host, recovery);
   }
 
   @Override
@@ -144,6 +146,11 @@ public final class LocalReplicaHost implements ReplicaHost {
   @Override
   public boolean acceptsDataLoss() {
     return host.options().acceptsDataLoss();
+  }
+
+  @Override
+  public boolean hasFoundCorruptLog() {
+    return hasFoundCorruptLog;
   }
 
   @Override

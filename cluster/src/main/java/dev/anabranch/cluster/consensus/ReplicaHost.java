@@ -43,6 +43,9 @@ public interface ReplicaHost extends AutoCloseable {
   /** Returns whether the node was started with {@code --accept-data-loss}. */
   boolean acceptsDataLoss();
 
+  /** Returns whether the write-ahead log had lost synced records when this host opened it. */
+  boolean hasFoundCorruptLog();
+
   FoundingFilter getFoundingFilter();
 
   /** Adds a member that receives the log but does not vote. Completes when that has committed. */

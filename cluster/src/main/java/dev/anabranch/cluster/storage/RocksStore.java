@@ -55,9 +55,12 @@ public final class RocksStore implements AppendableStore, MeterBinder {
   /** Held in shared mode by every native call, since use after close would crash the JVM. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
+  private final boolean isReplaced;
   private boolean isClosed;
 
-  private RocksStore(StoreDirectory directory, RocksTuning tuning, RocksDB database) {
+  private RocksStore(
+      StoreDirectory directory, RocksTuning tuning, RocksDB database, boolean isReplaced) {
+    this.isReplaced = isReplaced;
     this.directory = directory;
     this.tuning = tuning;
     this.database = database;
@@ -77,11 +80,16 @@ public final class RocksStore implements AppendableStore, MeterBinder {
     RocksDB.loadLibrary();
     RocksTuning tuning = new RocksTuning(memoryBudgetBytes);
     try {
-      return new RocksStore(directory, tuning, openDatabase(directory, tuning));
+      return openOrReplace(directory, tuning);
     } catch (RocksDBException exception) {
       tuning.close();
       throw directory.convertException(exception);
     }
+  }
+
+  /** Returns whether {@link #open} has moved a corrupt store aside. */
+  public boolean isReplaced() {
+    return isReplaced;
   }
 
   @Override
@@ -242,12 +250,12 @@ public final class RocksStore implements AppendableStore, MeterBinder {
   }
 
   /** Opens the database before it trusts the marker, since only that proves the lock is free. */
-  private static RocksDB openDatabase(StoreDirectory directory, RocksTuning tuning)
+  private static RocksStore openOrReplace(StoreDirectory directory, RocksTuning tuning)
       throws IOException, RocksDBException {
     try {
       RocksDB database = RocksDB.open(tuning.getOptions(), directory.path().toString());
       if (!directory.isMarkedCorrupt()) {
-        return database;
+        return new RocksStore(directory, tuning, database, /* isReplaced= */ false);
       }
       database.close();
     } catch (RocksDBException exception) {
@@ -256,7 +264,8 @@ public final class RocksStore implements AppendableStore, MeterBinder {
       }
     }
     directory.replaceWithEmpty();
-    return RocksDB.open(tuning.getOptions(), directory.path().toString());
+    RocksDB database = RocksDB.open(tuning.getOptions(), directory.path().toString());
+    return new RocksStore(directory, tuning, database, /* isReplaced= */ true);
   }
 
   private interface DatabaseCall<T extends @Nullable Object> {

@@ -56,6 +56,7 @@ public final class ServerProcess implements Closeable {
 
   private final NodeConfig config;
   private final Closer resources;
+  private final boolean isStoreReplaced;
   private final ThreadedRuntime runtime;
   private final TcpPeerNetwork network;
   private final Node node;
@@ -81,7 +82,9 @@ public final class ServerProcess implements Closeable {
     }
     resources.register(DataDirectory.openDirectory(config));
     PrometheusMeterRegistry registry = createMeterRegistry(config);
-    BufferedStore store = openStore(config, registry, resources);
+    RocksStore rocksStore = openRocksStore(config, resources);
+    isStoreReplaced = rocksStore.isReplaced();
+    BufferedStore store = addStoreLayers(rocksStore, registry, resources);
     Closer nodeFiles = resources.register(Closer.create());
     runtime =
         ThreadedRuntime.start(createRuntimeSettings(config.resources()), registry, haltHandler);
@@ -198,6 +201,11 @@ public final class ServerProcess implements Closeable {
     LOG.info("Node {} has stopped", config.getNodeId());
   }
 
+  /** Returns whether the start has set aside a corrupt store or a part of the log. */
+  boolean hasFoundCorruption() {
+    return isStoreReplaced || node.getReplicaHost().hasFoundCorruptLog();
+  }
+
   /** Closes a halted node. Peers are disconnected first, so that they elect new leaders at once. */
   void closeWithoutHandover() throws IOException {
     network.close();
@@ -211,10 +219,19 @@ public final class ServerProcess implements Closeable {
   /** Opens the layers of the node's store, and registers them with {@code resources}. */
   static BufferedStore openStore(NodeConfig config, MeterRegistry registry, Closer resources)
       throws IOException {
+    return addStoreLayers(openRocksStore(config, resources), registry, resources);
+  }
+
+  private static RocksStore openRocksStore(NodeConfig config, Closer resources) throws IOException {
     RocksStore rocksStore =
         RocksStore.open(
             config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
     resources.register(rocksStore::close);
+    return rocksStore;
+  }
+
+  private static BufferedStore addStoreLayers(
+      RocksStore rocksStore, MeterRegistry registry, Closer resources) throws IOException {
     BufferedStore store =
         new BufferedStore(
             ExtentStore.open(rocksStore, HistoryExtents.LAYOUT),

@@ -11,8 +11,6 @@ import dev.anabranch.server.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -38,27 +36,29 @@ final class ServerSupervisor {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HALTED_START_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A disk that needs more repairs than this within {@link #REPAIR_WINDOW} is failing. */
+  /**
+   * A disk that needs more repairs than this within {@link CorruptionHistory#WINDOW} is failing.
+   */
   private static final int MAX_REPAIR_COUNT = 3;
-
-  private static final Duration REPAIR_WINDOW = Duration.ofDays(1);
 
   private final NodeConfig config;
   private ServerOptions options;
-  private final Deque<Long> repairNanos = new ArrayDeque<>();
+  private final CorruptionHistory corruptionHistory;
   private volatile @Nullable ServerProcess runningServer;
 
   ServerSupervisor(NodeConfig config, ServerOptions options) {
     this.config = config;
     this.options = options;
+    corruptionHistory = new CorruptionHistory(config.dataDirectory());
   }
 
   /** Does not return. Throws if the node cannot start. */
   void runServers(Consumer<ServerProcess> readinessListener) throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopServer, "shutdown"));
-    while (true) {
+    // A later start repairs the corruption that ended the previous one, which is already counted.
+    for (boolean isFirstStart = true; ; isFirstStart = false) {
       try {
-        runUntilCorruption(readinessListener);
+        runUntilCorruption(readinessListener, isFirstStart);
       } catch (StorageCorruptionException corruption) {
         LOG.error("The store is corrupt", corruption);
       }
@@ -73,7 +73,8 @@ final class ServerSupervisor {
     Runtime.getRuntime().halt(HALT_EXIT_CODE);
   }
 
-  private void runUntilCorruption(Consumer<ServerProcess> readinessListener) throws IOException {
+  private void runUntilCorruption(Consumer<ServerProcess> readinessListener, boolean isFirstStart)
+      throws IOException {
     CompletableFuture<Void> corruption = new CompletableFuture<>();
     BiConsumer<String, Throwable> haltHandler =
         (reason, cause) -> {
@@ -92,6 +93,9 @@ final class ServerSupervisor {
     if (server == null) {
       closeHaltedServer(resources);
       return;
+    }
+    if (isFirstStart && server.hasFoundCorruption()) {
+      countRepair();
     }
     runningServer = server;
     CompletableFuture.anyOf(server.getReadiness(), corruption).join();
@@ -157,13 +161,11 @@ final class ServerSupervisor {
   }
 
   private void countRepair() {
-    long nowNanos = System.nanoTime();
-    repairNanos.removeIf(nanos -> nowNanos - nanos > REPAIR_WINDOW.toNanos());
-    repairNanos.add(nowNanos);
-    if (repairNanos.size() > MAX_REPAIR_COUNT) {
+    int repairCount = corruptionHistory.recordCorruption(System.currentTimeMillis());
+    if (repairCount > MAX_REPAIR_COUNT) {
       String message =
           "data was corrupt %d times in %d hours"
-              .formatted(repairNanos.size(), REPAIR_WINDOW.toHours());
+              .formatted(repairCount, CorruptionHistory.WINDOW.toHours());
       haltProcess("the disk is failing", new StorageCorruptionException(message));
     }
   }

@@ -2,10 +2,12 @@ package dev.anabranch.tools.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import dev.anabranch.server.node.ServerProcess;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.ManagedProcess;
 import dev.anabranch.tools.cluster.Polling;
 import io.grpc.Status.Code;
 import io.grpc.StatusRuntimeException;
@@ -79,6 +81,37 @@ final class StoreRepairIT {
       }
 
       verifyRepair(cluster, client);
+    }
+  }
+
+  @Test
+  void nodeHaltsAtTheFourthStartThatFindsCorruptData(@TempDir Path directory) throws IOException {
+    try (LocalCluster cluster =
+        LocalCluster.create(
+            directory, createOptions().build(), LocalCluster.Lifetime.THIS_PROCESS)) {
+      Path dataDirectory = cluster.getDataDirectory(DAMAGED_NODE);
+      for (String name : List.of("store/CURRENT", "wal", "store/CURRENT")) {
+        cluster.stop(DAMAGED_NODE);
+        corruptFileOrDirectory(dataDirectory.resolve(name));
+        cluster.start(DAMAGED_NODE);
+        cluster.waitUntilReady(DAMAGED_NODE);
+      }
+
+      cluster.stop(DAMAGED_NODE);
+      corruptFileOrDirectory(dataDirectory.resolve("store/CURRENT"));
+      cluster.start(DAMAGED_NODE);
+
+      ManagedProcess process = cluster.getProcess(DAMAGED_NODE);
+      Polling.waitUntil("the exit of the node", Duration.ofMinutes(1), () -> !process.isRunning());
+      assertThat(process.getLogFile()).content().contains("data was corrupt 4 times in 24 hours");
+    }
+  }
+
+  private static void corruptFileOrDirectory(Path path) throws IOException {
+    if (Files.isDirectory(path)) {
+      MoreFiles.deleteDirectoryContents(path);
+    } else {
+      Files.writeString(path, "corrupt");
     }
   }
 

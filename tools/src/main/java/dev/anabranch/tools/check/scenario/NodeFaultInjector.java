@@ -1,5 +1,6 @@
 package dev.anabranch.tools.check.scenario;
 
+import dev.anabranch.server.node.CorruptionHistory;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.link.LinkFault;
@@ -57,6 +58,8 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
       }
       case CORRUPT_FILE -> {
         cluster.kill(node);
+        // Each fault stands for another disk. A node halts at the fourth corruption of one.
+        Files.deleteIfExists(cluster.getDataDirectory(node).resolve(CorruptionHistory.FILE_NAME));
         Path file =
             DataDirectoryFaults.corruptFile(cluster.getDataDirectory(node), run.getRandom());
         run.getLog().printLine("Changed one byte of %s", file.getFileName());
