@@ -153,8 +153,9 @@ final class SlowNodeDetector {
   }
 
   /**
-   * A node with a cut link fails calls, so the nodes that are down do not count toward its limit.
-   * Most nodes must still serve, or {@link #decideRecovery} would end the eviction.
+   * A node with a cut link fails calls, so the nodes that are down do not count toward its limit,
+   * which is also one higher. Most nodes must still serve, or {@link #decideRecovery} would end the
+   * eviction.
    */
   private boolean canEvict(SiteState state, boolean hasCutLink) {
     List<String> names = listActiveNames(state);
@@ -162,7 +163,7 @@ final class SlowNodeDetector {
     int limit = Math.max(1, names.size() / MEMBERS_PER_EVICTION);
     long evictedCount = names.stream().filter(name -> SiteStates.isEvicted(state, name)).count();
     return names.size() - servingCount < limit
-        || (hasCutLink && evictedCount < limit && 2 * (servingCount - 1) > names.size());
+        || (hasCutLink && evictedCount <= limit && 2 * (servingCount - 1) > names.size());
   }
 
   private Optional<PeerComparison> compareWithPeers(SiteState state, String name) {

@@ -104,9 +104,6 @@ final class CutLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A site of fewer than ten nodes evicts only one",
-      withExceptions = AssertionError.class)
   void oneEndLeavesServiceWhileAnotherNodeIsEvicted() {
     Scenario scenario =
         Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(5));
@@ -121,6 +118,29 @@ final class CutLinkTest {
     }
 
     assertThat(nodes.subList(3, 5)).anyMatch(node -> !isHealthy(node));
+    scenario.getSite("east").startWorker();
+    assertThat(nodes.stream().filter(CutLinkTest::isHealthy))
+        .hasSize(3)
+        .allSatisfy(node -> runWorkflows(scenario, node, "cut"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No eviction leaves only half of a site's nodes in service",
+      withExceptions = AssertionError.class)
+  void oneEndLeavesServiceWhileOneOfFourNodesIsDown() {
+    Scenario scenario =
+        Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(4));
+    List<SimulatedNode> nodes = scenario.getSite("east").getNodes();
+    nodes.get(1).getMachine().killProcess();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchOneWay(nodes.get(2).getNodeId(), nodes.get(3).getNodeId()));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(nodes.subList(2, 4)).anyMatch(node -> !isHealthy(node));
   }
 
   private static boolean isHealthy(SimulatedNode node) {
