@@ -8,4 +8,4 @@
   copies it and cannot win an election. The metadata leader logs the way out.
 - **Tests.** `AwaitedNodeTest.createsPartitionAgainWhoseOnlyReplicaWasGivenUp` was expected to fail before. `LostPartitionTest` covers the active site and a standby, one and
   three replicas, a silent node and a disk that is found later.
-- **Remaining.** The site's metadata group is not created again (`createsSiteMetadataAgain`, expected to fail). Starting the whole site empty loses nothing that another site has.
+- **The site's metadata group** is in `site-metadata-without-replicas.md`.

@@ -69,6 +69,8 @@ final class MemberAgent {
   /** Ends the effect of {@code --accept-data-loss}, which must not cover a later loss. */
   private boolean hasHadAllPartitions;
 
+  private boolean hasReachedController;
+
   private volatile boolean warmingUp;
   private volatile double peerCallsPerSecond;
 
@@ -187,12 +189,25 @@ final class MemberAgent {
         .setFormed(formed)
         .setReachesController(controllerLink.isEstablished())
         .setGlobalLearner(globalStatus != null && globalStatus.learners().contains(localNode))
+        .setHasMetadataReplica(
+            replicaHost.getStatuses().stream()
+                .anyMatch(status -> status.group().equals(GroupId.SITE_METADATA)))
+        .setAcceptsMetadataLoss(acceptsMetadataLoss())
         .addAllAbandonedSites(view.listAbandonedSites())
         .setState(
             request.getIncludeState()
                 ? state
                 : SiteState.newBuilder().addAllMembers(state.getMembersList()).build())
         .build();
+  }
+
+  /** A deployment of one site loses its namespaces with that group, so it needs a backup. */
+  private boolean acceptsMetadataLoss() {
+    return replicaHost.acceptsDataLoss() && !hasReachedController && view.getSites().size() > 1;
+  }
+
+  private void recreateGroup(GroupId group) {
+    logFailure("create", group, replicaHost.recreateGroup(group));
   }
 
   /**
@@ -227,6 +242,8 @@ final class MemberAgent {
     joinNanos = lastRemoteResponseNanos;
     probe.start();
     runHeartbeats();
+    new LostMetadataSurvey(loop, transport, view, this::acceptsMetadataLoss, this::adoptState)
+        .pollMembers(() -> recreateGroup(GroupId.SITE_METADATA));
   }
 
   private void bootstrapGroup(GroupId group, List<NodeId> founders) {
@@ -328,6 +345,7 @@ final class MemberAgent {
       return;
     }
     replicaHost.getFoundingFilter().setConfirmed(true);
+    hasReachedController = true;
     hasHadAllPartitions |= response.getHasAllPartitions();
     if (!router.isLeader(GroupId.SITE_METADATA)) {
       lastRemoteResponseNanos = clock.getMonotonicNanos();
@@ -347,8 +365,7 @@ final class MemberAgent {
           replicaHost.dropReplica(group).thenRun(() -> view.removeReplicaStatus(group)));
     }
     for (int routingKey : response.getLostGroupsList()) {
-      GroupId group = WireNames.decodeGroup(routingKey, options.partitionCount());
-      logFailure("create", group, replicaHost.recreateGroup(group));
+      recreateGroup(WireNames.decodeGroup(routingKey, options.partitionCount()));
     }
     boolean joined =
         !view.getState().getFounding() && response.getLiveNodesList().contains(localNode.name());

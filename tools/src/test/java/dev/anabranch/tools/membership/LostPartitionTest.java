@@ -30,6 +30,7 @@ final class LostPartitionTest {
           .withSites(List.of("east", "west"))
           .withNodesPerSite(6)
           .withPartitionCount(4);
+  private static final List<String> SITE_NAMES = List.of("east", "west", "central");
   private static final Duration WAIT_TIME = Duration.ofSeconds(40);
   private static final List<String> WORKFLOW_IDS =
       IntStream.range(0, 20).mapToObj(index -> "shipment-" + index).toList();
@@ -108,12 +109,46 @@ final class LostPartitionTest {
     finishWorkflows();
   }
 
+  @ParameterizedTest
+  @CsvSource({"west, 2", "east, 2", "west, 3", "east, 3"})
+  void createsSiteMetadataAgain(String siteName, int siteCount) {
+    startScenario(SIX_NODES.withSites(SITE_NAMES.subList(0, siteCount)), siteName);
+    List<SimulatedNode> lostNodes = listNodes(GroupId.SITE_METADATA::equals);
+
+    wipeNodes(lostNodes);
+    lostNodes.forEach(SimulatedNode::startAcceptingDataLoss);
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(lostNodes).allMatch(SimulatedNode::isReady);
+    finishWorkflows();
+  }
+
+  @Test
+  void createsSiteMetadataAgainOnlyWithAllMembersAndAnAcceptedLoss() {
+    startScenario(SIX_NODES.withSites(SITE_NAMES), "west");
+    List<SimulatedNode> lostNodes = listNodes(GroupId.SITE_METADATA::equals);
+    wipeNodes(lostNodes);
+    site.startNodes();
+    scenario.runFor(WAIT_TIME);
+    assertThat(listNodes(GroupId.SITE_METADATA::equals)).isEmpty();
+
+    lostNodes.getFirst().getMachine().pauseProcess();
+    lostNodes.getLast().getMachine().killProcess();
+    lostNodes.getLast().startAcceptingDataLoss();
+    scenario.runFor(WAIT_TIME);
+    assertThat(listNodes(GroupId.SITE_METADATA::equals)).isEmpty();
+
+    lostNodes.getFirst().getMachine().resumeProcess();
+    scenario.runFor(WAIT_TIME);
+    finishWorkflows();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Nothing creates a site's metadata group again whose voters are all lost",
+      value = "Nothing creates the metadata groups of an only site again whose voters are all lost",
       withExceptions = AssertionError.class)
-  void createsSiteMetadataAgain() {
-    startScenario(SIX_NODES, "west");
+  void createsMetadataOfTheOnlySiteAgain() {
+    startScenario(SIX_NODES.withSites(List.of("east")), "east");
     List<SimulatedNode> lostNodes = listNodes(GroupId.SITE_METADATA::equals);
 
     wipeNodes(lostNodes);

@@ -1,0 +1,11 @@
+# A site's metadata group that had lost all its replicas was never created again
+
+- **Found by** a model, during the fix of `partition-without-replicas.md`. Shown in the simulator.
+- **Symptom.** The three metadata voters of a larger site lost their disks. The site served nothing until all its nodes started empty or from a backup, which discarded its intact partitions.
+- **Cause.** The metadata leader decides which node creates a lost group, and there was none.
+- **Fix.** A node with `--accept-data-loss` that has never reached a metadata leader asks all members itself (`LostMetadataSurvey`). If none has a replica for ten rounds, the first
+  such node creates the group with the latest site state that any member has stored. The group has no site identity, so the site registers as a new incarnation.
+- **Tests.** `LostPartitionTest.createsSiteMetadataAgain` was expected to fail before. `createsSiteMetadataAgainOnlyWithAllMembersAndAnAcceptedLoss` covers the conditions.
+- **Remaining.** With one site, the same voters held the only copies of the namespaces. A new global group would give them new IDs, and so hide every workflow.
+  Such a site needs a backup (`createsMetadataOfTheOnlySiteAgain`, expected to fail).
+- **Cost.** None.
