@@ -18,4 +18,10 @@ public interface GarbageCollectionWatermarks {
 
   /** Returns whether this site has stored {@code id}, and may have reclaimed it since. */
   boolean isReclaimable(String namespaceId, TransitionId id);
+
+  /**
+   * Returns whether this site is joining the namespace. Its watermark is then from an earlier
+   * membership, and a restore since then can have reopened the workflows that it has reclaimed.
+   */
+  boolean isJoining(String namespaceId);
 }

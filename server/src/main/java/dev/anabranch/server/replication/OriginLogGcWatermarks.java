@@ -36,4 +36,9 @@ final class OriginLogGcWatermarks implements GarbageCollectionWatermarks {
         && id.getOriginSequence() <= log.getStaged().getSequence()
         && !TransitionIds.isAfter(id, getGcWatermarkId(namespaceId));
   }
+
+  @Override
+  public boolean isJoining(String namespaceId) {
+    return logs.isJoining(namespaceId);
+  }
 }

@@ -3,12 +3,14 @@ package dev.anabranch.server.replication;
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -159,6 +161,13 @@ final class OriginLogs {
   /** Returns whether the namespace's trees are ahead of its logs; see {@link StagedSnapshots}. */
   boolean isApplyingSnapshot(String namespaceId) {
     return applyingNamespaceIds.contains(namespaceId);
+  }
+
+  /** Returns whether this site is joining the namespace, or its join was cancelled. */
+  boolean isJoining(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null
+        && !NamespaceSites.isMember(NamespaceSites.cancelChange(namespace), session.getLocalSite());
   }
 
   void setApplyingSnapshot(String namespaceId, boolean isApplying) {

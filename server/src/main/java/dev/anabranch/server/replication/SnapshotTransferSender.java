@@ -43,6 +43,7 @@ final class SnapshotTransferSender {
   private final SnapshotTransferRequest requestHeader;
   private final ReplicationMetrics.Peer metrics;
   private final CompletableFuture<List<Watermark>> result = new CompletableFuture<>();
+  private boolean hasWarned;
 
   SnapshotTransferSender(
       ReplicationSession session,
@@ -90,6 +91,10 @@ final class SnapshotTransferSender {
       session.schedule(SnapshotPageQueue.IDLE_TIMEOUT.plus(POLL_INTERVAL), this::requestAdmission);
       return;
     }
+    if (logs.isJoining(namespaceId) && hasReclaimedPastFork(receiver.getWatermarksList())) {
+      withholdSnapshot();
+      return;
+    }
     SnapshotPlan plan = SnapshotPlan.createPlan(logs, namespaceId, receiver);
     switch (receiver.getAdmission()) {
       case SNAPSHOT_ADMISSION_BUSY -> session.schedule(POLL_INTERVAL, this::requestAdmission);
@@ -100,6 +105,41 @@ final class SnapshotTransferSender {
       case SNAPSHOT_ADMISSION_UNSPECIFIED, UNRECOGNIZED ->
           new Pipeline(plan, /* isIncremental= */ false).start();
     }
+  }
+
+  /**
+   * Returns whether a site at {@code positions} has begun a later version without a transition that
+   * this site has reclaimed. It was then restored, and can have continued the reclaimed workflows.
+   */
+  private boolean hasReclaimedPastFork(List<Watermark> positions) {
+    return logs.listLogs(namespaceId).stream()
+        .filter(
+            log ->
+                Watermarks.getOrStart(positions, log.getVersion()).getSequence()
+                    < log.getDescriptor().getGcWatermarkSequence())
+        .anyMatch(
+            log ->
+                positions.stream()
+                    .anyMatch(
+                        later ->
+                            later.getFailoverVersion() > log.getVersion()
+                                && later.getSequence() > 0));
+  }
+
+  /** The snapshot would truncate those workflows. Without it, the join does not complete. */
+  private void withholdSnapshot() {
+    if (!session.isStoredAt(namespaceId, session.getLocalSite())) {
+      result.completeExceptionally(SnapshotPageQueue.createEndedError());
+      return;
+    }
+    if (!hasWarned) {
+      hasWarned = true;
+      LOGGER.warn(
+          "This site cannot join namespace {}: site {} was restored from a backup with workflows that this site has reclaimed. Cancel the change, or start this site with empty data directories.",
+          namespaceId,
+          peer.getSite());
+    }
+    session.schedule(SnapshotPageQueue.IDLE_TIMEOUT.plus(POLL_INTERVAL), this::requestAdmission);
   }
 
   /** Adds the untrimmed entries to the index, if it then has every workflow that the plan needs. */

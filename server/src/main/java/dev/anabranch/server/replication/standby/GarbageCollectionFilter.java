@@ -3,9 +3,11 @@ package dev.anabranch.server.replication.standby;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.GarbageCollectionWatermarks;
 import dev.anabranch.server.partition.SerializedTransition;
@@ -51,6 +53,11 @@ final class GarbageCollectionFilter {
         return new StoreResult.Stored();
       }
       serialized = SerializedTransition.serializeMessage(Transitions.convertToRoot(transition));
+      if (gcWatermarks.isJoining(entry.getKey().namespaceId())
+          && !Transitions.isIndependentStart(transition)
+          && !canApplyAsRoot(serialized.message())) {
+        return new StoreResult.ParentMissing();
+      }
     }
     TransitionId gcWatermarkId = serialized.message().getGcWatermarkId();
     return entry.getTree().startsBy(gcWatermarkId)
@@ -64,6 +71,15 @@ final class GarbageCollectionFilter {
         || (gcWatermarks.isReclaimable(entry.getKey().namespaceId(), id)
             && !entry.getTree().contains(id)
             && !entry.getHead().getTreeInvalid());
+  }
+
+  /** Returns false if {@code root} continues a run, so that its parent was no tombstone. */
+  private static boolean canApplyAsRoot(Transition root) {
+    try {
+      return TransitionApplier.apply(WorkflowState.getDefaultInstance(), root).hasTipId();
+    } catch (RuntimeException _) {
+      return false;
+    }
   }
 
   /** Only the backup of a retired site can bring a tail of a run whose tree is reclaimed. */
