@@ -96,6 +96,6 @@ final class LostMetadataSurvey {
     return answer.getFormed()
         && !answer.getState().getFounding()
         && answer.getState().getFoundingId() == view.getState().getFoundingId()
-        && !answer.getHasMetadataReplica();
+        && answer.getLacksMetadataReplica();
   }
 }

@@ -189,9 +189,9 @@ final class MemberAgent {
         .setFormed(formed)
         .setReachesController(controllerLink.isEstablished())
         .setGlobalLearner(globalStatus != null && globalStatus.learners().contains(localNode))
-        .setHasMetadataReplica(
+        .setLacksMetadataReplica(
             replicaHost.getStatuses().stream()
-                .anyMatch(status -> status.group().equals(GroupId.SITE_METADATA)))
+                .noneMatch(status -> status.group().equals(GroupId.SITE_METADATA)))
         .setAcceptsMetadataLoss(acceptsMetadataLoss())
         .addAllAbandonedSites(view.listAbandonedSites())
         .setState(
