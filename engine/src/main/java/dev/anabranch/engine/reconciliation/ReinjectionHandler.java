@@ -16,6 +16,7 @@ import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
@@ -156,15 +157,16 @@ public final class ReinjectionHandler {
 
   /**
    * Delivers a late signal on an operator's command. If no run is open, the last run is reset to
-   * its last workflow task, whatever that repeats. If there is no run, only a signal-with-start can
-   * start one.
+   * its last workflow task, whatever that repeats. If there is no run, or only a terminated orphan,
+   * only a signal-with-start can start one.
    *
    * @param history all events of the current run, if it is closed
    */
   public static void deliverLateSignal(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
     boolean wasRunOpen = decision.hasOpenRun();
-    if (!decision.hasRun()) {
+    if (!decision.hasRun()
+        || RollbackTermination.ORPHAN.matchesEvent(decision.getRun().getCloseEvent())) {
       if (!input.getReceipt().hasStart()) {
         throw new ApiException(
             Code.FAILED_PRECONDITION,

@@ -1,8 +1,13 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.rpc.Code;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -106,6 +111,30 @@ final class OrphanInputsScenarioTest {
                     .getWorkflowExecutionSignaledEventAttributes()
                     .getRequestId())
         .containsExactlyInAnyOrderElementsOf(signalIds);
+  }
+
+  @Test
+  void lateSignalDoesNotReopenATerminatedOrphan() {
+    west.terminateWorkflow(PARENT_ID);
+    scenario.runFor(Duration.ofSeconds(5));
+    var method = AdminServiceGrpc.getDeliverLateSignalMethod();
+    var delivery =
+        DeliverLateSignalRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId(CHILD_ID)
+            .setInputId(InputIds.forSignal(signalIds.getLast()))
+            .build();
+
+    assertThatThrownBy(() -> west.callOnce(method, delivery))
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            error -> assertThat(error.getCode()).isEqualTo(Code.FAILED_PRECONDITION));
+    west.startWorkflow(CHILD_ID);
+    west.callOnce(method, delivery);
+
+    assertThat(west.getHistory(CHILD_ID, ""))
+        .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .hasSize(1);
   }
 
   private void signalChild(ScenarioClient client) {
