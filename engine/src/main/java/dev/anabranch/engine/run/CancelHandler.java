@@ -46,13 +46,9 @@ public final class CancelHandler {
 
   /** Returns whether the start of {@code run} rolled back, and the current run has its chain. */
   public static boolean isLostRunOfCurrentChain(Decision decision, RunState run) {
-    InputReceipt receipt = InputIds.createChainReceipt("", run);
-    InputReceipt receiptBeforeResets =
-        receipt.toBuilder().setStartRequestId(run.getOrigin().getFirstRequestId()).build();
     return isLostRun(run)
         && decision.hasRun()
-        && (InputIds.isForRun(receipt, decision.getRun())
-            || InputIds.isForRun(receiptBeforeResets, decision.getRun()));
+        && InputIds.isForRun(InputIds.createChainReceipt("", run), decision.getRun());
   }
 
   /** Returns whether the start of {@code run} rolled back. */

@@ -110,10 +110,12 @@ public final class InputIds {
 
   /** Returns the receipt of an input that only the chain of {@code run} may receive. */
   public static InputReceipt createChainReceipt(String inputId, RunState run) {
+    String firstRequestId = run.getOrigin().getFirstRequestId();
     return InputReceipt.newBuilder()
         .setInputId(inputId)
         .setFirstRunId(Runs.getFirstRunId(run))
-        .setStartRequestId(run.getOrigin().getRequestId())
+        .setStartRequestId(
+            firstRequestId.isEmpty() ? run.getOrigin().getRequestId() : firstRequestId)
         .build();
   }
 

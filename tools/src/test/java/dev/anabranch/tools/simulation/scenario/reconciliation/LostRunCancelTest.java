@@ -71,6 +71,28 @@ class LostRunCancelTest extends PaymentFixture {
   }
 
   @Test
+  void strandedCancelOfAResetRunReachesTheRetryOfItsStart() {
+    var start = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    east.holdReplication();
+    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    issueCommand(east, WORKFLOW_ID);
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            scenario.getRequests().createReset(RequestFactory.createExecution(WORKFLOW_ID, ""), 5));
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+            scenario.getRequests().createCancel(WORKFLOW_ID));
+    central.getClient().failOverByForce();
+    central.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+
+    finishScenario();
+
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  @Test
   void cancelOfALostStartSparesAnotherChain() {
     east.holdReplication();
     String lostRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
