@@ -10,4 +10,8 @@
   Only the site's own decisions started another pass. `InputAfterStepsTest.cancelIsReleasedIfAReplicatedTransitionEndsTheAwaitedTask` shows it.
 - **Test.** `InputAfterStepsTest`.
 - **Cost.** The input, and those behind it, wait for at most the time that those timers took on the losing branch. Each such input reads the tail up to itself, in each pass.
-- **Remains (from the code).** A timer whose duration differs between the branches, such as a sleep until a fixed time, causes no wait.
+- **Regression (ad-3),** found by an independent tester (a model). An input waited for the timers of a polling loop while its own deadline, another timer, fired.
+  Nothing waits now while the run has a timer that the losing branch had not handled, or for one within a minute of the run's timeout:
+  `inputDoesNotWaitForATimerWhileItsDeadlineIsPending` and `updateDoesNotWaitForATimerShortlyBeforeTheRunTimesOut`.
+- **Remains.** In those cases the input still overtakes the timer, and so it does if a duration differs between the branches, as for a sleep until a fixed time.
+  The server cannot see a deadline that workflow code compares with the clock, or that another workflow keeps. The wait can use up such a deadline, as a later tail would.

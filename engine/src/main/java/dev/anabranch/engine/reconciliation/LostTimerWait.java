@@ -1,9 +1,11 @@
 package dev.anabranch.engine.reconciliation;
 
+import dev.anabranch.engine.run.RunTimeouts;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.state.PendingTimer;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -19,12 +21,16 @@ import java.util.Set;
  * Keeps an update or cancellation pending until the winner has handled the timers that its losing
  * branch had handled before it. It compares the timers of one run on both branches, from the fork.
  *
- * <p>A timer that had not fired can be the workflow's timeout for that input, and causes no wait.
- * Nor does any timer once the winner has started or ended one differently. Timers are matched by
- * position and duration, because an SDK can derive their IDs from event IDs. Each lost timer is
- * awaited once, and the tasks that can start one are counted, so the wait ends.
+ * <p>Any other timer can be the workflow's deadline for that input, so nothing waits while the
+ * winner has one, or shortly before the run times out. Nor does it once the winner has started or
+ * ended a timer differently. Timers are matched by position and duration, because an SDK can derive
+ * their IDs from event IDs. Each lost timer is awaited once, and the tasks that can start one are
+ * counted, so the wait ends.
  */
 public final class LostTimerWait {
+  /** The time that remains for the tasks that handle the last timer and the input. */
+  private static final long RUN_TIMEOUT_MARGIN_MILLIS = 60_000;
+
   private final RunState run;
   private final BranchTimers loser = new BranchTimers();
   private final BranchTimers winner = new BranchTimers();
@@ -100,21 +106,27 @@ public final class LostTimerWait {
 
   /** Call it after the winner's last transition. */
   public boolean isPending() {
-    if (!hasRemainingTimers()) {
+    Set<Long> firedKeys = new HashSet<>(winner.unhandledKeys);
+    run.getBufferedEventsList().stream()
+        .filter(HistoryEvent::hasTimerFiredEventAttributes)
+        .map(event -> event.getTimerFiredEventAttributes().getStartedEventId())
+        .forEach(startedEventId -> firedKeys.add(winner.getKey(startedEventId)));
+    if (!hasRemainingTimers()
+        || !loser.handledKeys.containsAll(firedKeys)
+        || !run.getTimersList().stream().allMatch(this::canAwaitTimer)) {
       return false;
     }
-    boolean awaitsTimer =
-        run.getTimersList().stream().anyMatch(timer -> isAwaited(timer.getStartedEventId()));
-    boolean hasFiredTimer =
-        winner.unhandledKeys.stream().anyMatch(loser.handledKeys::contains)
-            || run.getBufferedEventsList().stream()
-                .filter(HistoryEvent::hasTimerFiredEventAttributes)
-                .anyMatch(
-                    event -> isAwaited(event.getTimerFiredEventAttributes().getStartedEventId()));
     boolean canStartTimer =
         winner.completedTaskCount < loser.completedTaskCount
             || HeldInputs.hasUnhandledEvent(run, run.getReinjectedEventBound());
-    return awaitsTimer || (run.hasWorkflowTask() && (hasFiredTimer || canStartTimer));
+    return run.getTimersCount() > 0
+        || (run.hasWorkflowTask() && (!firedKeys.isEmpty() || canStartTimer));
+  }
+
+  private boolean canAwaitTimer(PendingTimer timer) {
+    return isAwaited(timer.getStartedEventId())
+        && timer.getFireTimeMillis()
+            < RunTimeouts.getDeadlineMillis(run) - RUN_TIMEOUT_MARGIN_MILLIS;
   }
 
   private boolean isAwaited(long startedEventId) {

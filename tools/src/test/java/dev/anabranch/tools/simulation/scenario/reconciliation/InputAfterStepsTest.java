@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A re-injected input follows the lost outcomes that preceded it, if the winner reaches them. */
 class InputAfterStepsTest extends HeldInputFixture {
@@ -161,6 +162,61 @@ class InputAfterStepsTest extends HeldInputFixture {
     completeTask(central, pollWorkflowTask(central), createTimer(30));
 
     assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inputDoesNotWaitForATimerWhileItsDeadlineIsPending(boolean isUpdate) {
+    Command.Builder deadline = createTimer(30).toBuilder();
+    deadline.getStartTimerCommandAttributesBuilder().setTimerId("deadline");
+    sendSignal(east, "invoice");
+    completeTask(east, pollWorkflowTask(east), deadline.build(), createTimer(3));
+    scenario.runFor(Duration.ofSeconds(3));
+    completeTask(east, pollWorkflowTask(east));
+    sendInput(isUpdate);
+    forkAndHeal();
+
+    completeTask(central, pollWorkflowTask(central), deadline.build(), createTimer(3));
+
+    assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, INPUT_OUTCOME_REINJECTED", "3600, INPUT_OUTCOME_PENDING"})
+  void updateDoesNotWaitForATimerShortlyBeforeTheRunTimesOut(
+      int timeoutSeconds, InputOutcome expectedOutcome) {
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    var start =
+        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder();
+    start.getWorkflowRunTimeoutBuilder().setSeconds(timeoutSeconds);
+    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
+    completeTask(east, pollWorkflowTask(east));
+    replicateHistory();
+    strandInputAfterTimers(/* isUpdate= */ true, 3);
+
+    completeTask(central, pollWorkflowTask(central), createTimer(3));
+
+    assertThat(readInputOutcome()).isEqualTo(expectedOutcome);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Another pending timer can be the deadline of the update, which therefore does not wait",
+      withExceptions = AssertionError.class)
+  void updateWaitsForATimerBesideALongerOne() {
+    Command.Builder reminder = createTimer(3600).toBuilder();
+    reminder.getStartTimerCommandAttributesBuilder().setTimerId("reminder");
+    sendSignal(east, "invoice");
+    completeTask(east, pollWorkflowTask(east), reminder.build(), createTimer(3));
+    scenario.runFor(Duration.ofSeconds(3));
+    completeTask(east, pollWorkflowTask(east));
+    runUpdate();
+    forkAndHeal();
+
+    completeTask(central, pollWorkflowTask(central), reminder.build(), createTimer(3));
+
+    assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_PENDING);
   }
 
   @Test
