@@ -129,6 +129,21 @@ test("finds IDs that look like queries, with the exact match first", async () =>
   }
 });
 
+test("combines a filter with a query that has an order", async () => {
+  const newestFirst = await searchWorkflows({ type: "Idle" });
+
+  for (const query of [
+    "ORDER BY StartTime ASC",
+    "WorkflowId != 'ORDER BY' order by StartTime asc",
+  ]) {
+    assert.deepEqual(await searchWorkflows({ type: "Idle", query }), newestFirst.toReversed());
+  }
+  assert.deepEqual(
+    await searchWorkflows({ type: "Idle", query: "WorkflowId != 'ORDER BY'" }),
+    newestFirst,
+  );
+});
+
 test("sends the same search again", async () => {
   await searchWorkflows({ id: "order=17" });
 

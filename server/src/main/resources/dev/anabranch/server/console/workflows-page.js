@@ -75,10 +75,25 @@ function createQueries(search) {
         `WorkflowId STARTS_WITH ${quoteText(id)} AND WorkflowId != ${quoteText(id)}`,
       ]
     : [""];
+  const { condition, order } = splitQuery(query ?? "");
   return idConditions.map((idCondition) => {
     const filter = [idCondition, ...conditions].filter(Boolean).join(" AND ");
-    return filter && query?.trim() ? `${filter} AND (${query})` : filter || (query ?? "");
+    const where = filter && condition ? `${filter} AND (${condition})` : filter || condition;
+    return `${where} ${order}`.trim();
   });
+}
+
+/**
+ * Separates the ORDER BY clause, which cannot be in parentheses. One inside a string literal has a
+ * quote after it, and does not match.
+ *
+ * @param {string} query
+ */
+function splitQuery(query) {
+  const index = query.search(/\bORDER\s+BY\b[^'"]*$/i);
+  return index < 0
+    ? { condition: query.trim(), order: "" }
+    : { condition: query.slice(0, index).trim(), order: query.slice(index) };
 }
 
 /** @param {string} text */
