@@ -2,9 +2,13 @@ package dev.anabranch.engine.child;
 
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.ChildReplaced;
 import dev.anabranch.protocol.transition.ChildStart;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -20,6 +24,47 @@ public final class InheritedChildren {
   private InheritedChildren() {}
 
   /**
+   * Identifies the children whose Initiated event the reset has copied, but not their Started
+   * event, with those of {@code baseRun}. Each would otherwise be started a second time.
+   *
+   * @param baseEvents all events of the base run, followed by its buffered events
+   */
+  public static void identifyChildren(
+      Decision decision, RunState baseRun, List<HistoryEvent> baseEvents) {
+    Map<Long, HistoryEvent> startedEvents = new HashMap<>();
+    baseEvents.stream()
+        .filter(HistoryEvent::hasChildWorkflowExecutionStartedEventAttributes)
+        .forEach(event -> startedEvents.put(EventReferences.getInitiatingEventId(event), event));
+    for (PendingChild child : decision.getRun().getChildrenList()) {
+      if (!child.getRunId().isEmpty()) {
+        continue;
+      }
+      HistoryEvent started = startedEvents.get(child.getInitiatedEventId());
+      if (started != null) {
+        EventBuffer.addEvent(decision, decision.stampEvent(started.toBuilder().clearEventId()));
+      } else if (Runs.isOpen(baseRun) && Suspensions.isSupported(decision)) {
+        inheritPendingStart(decision, baseRun, child);
+      }
+    }
+  }
+
+  /** Gives {@code child} the ID of its start by {@code baseRun}, if that is in the outbox. */
+  private static void inheritPendingStart(Decision decision, RunState baseRun, PendingChild child) {
+    PendingChild original =
+        Runs.findFirst(
+            baseRun.getChildrenList(),
+            each -> each.getInitiatedEventId() == child.getInitiatedEventId());
+    if (original != null && Outbox.findIndex(decision.getState(), original.getMessageId()) >= 0) {
+      decision.appendRecord(
+          TransitionRecord.newBuilder()
+              .setChildReplaced(
+                  ChildReplaced.newBuilder()
+                      .setMessageId(child.getMessageId())
+                      .setNewMessageId(original.getMessageId())));
+    }
+  }
+
+  /**
    * Starts or adopts each pending child. The reply brings the result of a child that has closed
    * since. If the child no longer exists, the result that the base run received is used.
    *
@@ -33,7 +78,11 @@ public final class InheritedChildren {
       HistoryEvent initiated = baseEvents.get((int) child.getInitiatedEventId() - 1);
       HistoryEvent result = outcomes.get(child.getInitiatedEventId());
       ChildStart.Builder start = ChildStart.newBuilder();
-      if (child.getRunId().isEmpty()) {
+      int outboxIndex = Outbox.findIndex(decision.getState(), messageId);
+      if (child.getRunId().isEmpty() && outboxIndex >= 0) {
+        start.setAdoptsOrphan(
+            decision.getState().getOutbox(outboxIndex).getChildStart().getAdoptsOrphan());
+      } else if (child.getRunId().isEmpty()) {
         // This is a new child, which is an orphan if the reset rolls back.
         decision.appendRecord(
             TransitionRecord.newBuilder()

@@ -197,7 +197,8 @@ public final class ResetHandler {
     long finishEventId = request.getWorkflowTaskFinishEventId();
     return event.getEventId() < finishEventId
         || isRequiredAfterResetPoint(request, event)
-        || (EventReferences.isChildOutcome(event)
+        || ((EventReferences.isChildOutcome(event)
+                || event.hasChildWorkflowExecutionStartedEventAttributes())
             && EventReferences.getInitiatingEventId(event) < finishEventId);
   }
 
@@ -354,10 +355,11 @@ public final class ResetHandler {
       WorkflowTaskScheduler.scheduleTask(decision);
     }
     failInheritedTask(decision, inheritedEvents, reason);
+    List<HistoryEvent> allBaseEvents =
+        Stream.concat(baseEvents.stream(), baseRun.getBufferedEventsList().stream()).toList();
+    InheritedChildren.identifyChildren(decision, baseRun, allBaseEvents);
     ParentClosePolicies.closeChildrenExceptPending(decision, abandonedChildren);
-    InheritedChildren.reconnectChildren(
-        decision,
-        Stream.concat(baseEvents.stream(), baseRun.getBufferedEventsList().stream()).toList());
+    InheritedChildren.reconnectChildren(decision, allBaseEvents);
     ExternalCommandHandler.resendPendingRequests(decision, inheritedEvents);
   }
 
