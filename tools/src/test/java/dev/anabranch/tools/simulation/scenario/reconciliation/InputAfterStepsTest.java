@@ -42,6 +42,45 @@ class InputAfterStepsTest extends HeldInputFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A signal does not wait for steps, so that it reaches the history without a worker",
+      withExceptions = AssertionError.class)
+  void signalFollowsTheTaskOfTheLastResult() {
+    sendSignal(east, "invoice");
+    runTwoCharges();
+    sendSignal(east, "ship");
+    forkAtCentral();
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    takeBothStepsBeforeInput(central);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Timers are compared only within one run ID, and a lost start has another",
+      withExceptions = AssertionError.class)
+  void updateWaitsForATimerOfARunThatBeganOnTheLosingBranch() {
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createSignalWithStart(WORKFLOW_ID, Payloads.getDefaultInstance(), "open"));
+    completeTask(east, pollWorkflowTask(east), createTimer(3));
+    scenario.runFor(Duration.ofSeconds(3));
+    completeTask(east, pollWorkflowTask(east));
+    runUpdate();
+    forkAndHeal();
+
+    completeTask(central, pollWorkflowTask(central), createTimer(3));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(listInputOutcomes(central)).endsWith(InputOutcome.INPUT_OUTCOME_PENDING);
+  }
+
+  @Test
   void updateWaitsForStepsThatASecondBranchHasSalvagedAndLost() {
     sendSignal(east, "invoice");
     runTwoCharges();
