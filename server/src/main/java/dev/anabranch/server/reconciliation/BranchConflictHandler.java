@@ -6,12 +6,10 @@ import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.HistoryTree.Placement;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.LostRuns;
 import dev.anabranch.server.partition.PartitionMetrics;
@@ -23,9 +21,7 @@ import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.replication.standby.ConflictHandler;
 import dev.anabranch.server.replication.standby.PreparedReads;
-import dev.anabranch.server.store.WorkflowKey;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -49,7 +45,6 @@ final class BranchConflictHandler implements ConflictHandler {
   private final RollbackLog rollbackLog;
   private final PreparedReads preparedReads;
   private final PreparedReads longTailReads;
-  private final PreparedReads expiredInputReads;
 
   /**
    * What a branch switch reads first.
@@ -69,7 +64,6 @@ final class BranchConflictHandler implements ConflictHandler {
     this.rollbackLog = rollbackLog;
     this.preparedReads = new PreparedReads(store);
     this.longTailReads = new PreparedReads(store);
-    this.expiredInputReads = new PreparedReads(store);
   }
 
   @Override
@@ -174,14 +168,8 @@ final class BranchConflictHandler implements ConflictHandler {
     if (read.state() != CompletableFuture.State.SUCCESS) {
       return new StoreResult.Deferred(read);
     }
-    CompletableFuture<Optional<ExpiredInputs>> expired =
-        prepareExpiredInputs(entry, transition, tree, purged);
-    if (expired.state() != CompletableFuture.State.SUCCESS) {
-      return new StoreResult.Deferred(expired);
-    }
     preparedReads.removeRead(entry, transition);
     longTailReads.removeRead(entry, transition);
-    expiredInputReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
     mergeTree(entry, tree, purged);
     store.getHeads().adoptPurgeBoundary(entry, purged.getState());
@@ -196,30 +184,8 @@ final class BranchConflictHandler implements ConflictHandler {
     purged.getLateSignalsList().forEach(signal -> writer.writeLateSignal(entry, signal));
     writer.requestPurge(entry.getKey(), id);
     recordSwitch(entry, oldTipId, read.resultNow());
-    List<WorkflowInput> rolledBackInputs = read.resultNow().tail().getRecords().getInputs();
-    expired
-        .resultNow()
-        .ifPresent(inputs -> inputs.deleteRows(store, pendingInputs, entry, rolledBackInputs));
     reconciler.requireRebuild(entry);
     return STORED;
-  }
-
-  /** The lists in a boundary from an earlier release can be incomplete. */
-  private CompletableFuture<Optional<ExpiredInputs>> prepareExpiredInputs(
-      WorkflowEntry entry, Transition boundary, HistoryTree mergedTree, PurgedHistory purged) {
-    if (entry.getTree().isEmpty()
-        || !mergedTree.getWinningBranch().contains(boundary.getId())
-        || store.getContext().getDirectory().getFormatVersion() < FormatVersions.VERSION_3) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    WorkflowKey key = entry.getKey();
-    return expiredInputReads.prepareResult(
-        entry,
-        boundary,
-        () ->
-            store
-                .getSession()
-                .read(reader -> Optional.of(ExpiredInputs.readInputs(reader, key, purged))));
   }
 
   @Override
