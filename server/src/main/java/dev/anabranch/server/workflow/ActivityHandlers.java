@@ -50,7 +50,7 @@ final class ActivityHandlers {
         WorkflowMethods.CANCEL_ACTIVITY,
         RespondActivityTaskCanceledRequest::getTaskToken,
         ActivityTaskHandler::cancel);
-    endpoint.register(WorkflowMethods.RECORD_HEARTBEAT, ActivityHandlers::recordHeartbeat);
+    endpoint.register(WorkflowMethods.RECORD_HEARTBEAT, (call, request) -> recordHeartbeat(call, request, endpoint.getLagWindowErrors()));
   }
 
   private static <Q extends Message, R extends Message> void registerOutcome(
@@ -85,7 +85,11 @@ final class ActivityHandlers {
               .exceptionallyCompose(
                   failure ->
                       acknowledgeStoredReport(call, token, request, failure)
-                          .thenApply(_ -> method.parseResponse(ByteString.EMPTY)));
+                          .thenApply(_ -> method.parseResponse(ByteString.EMPTY)))
+              .exceptionallyCompose(
+                  failure ->
+                      new StrandedRequest(call, request, endpoint.getLagWindowErrors())
+                          .checkActivityReport(token, failure));
         });
   }
 
@@ -162,13 +166,15 @@ final class ActivityHandlers {
   }
 
   private static CompletableFuture<RecordActivityTaskHeartbeatResponse> recordHeartbeat(
-      LeaderCall call, RecordActivityTaskHeartbeatRequest request) {
+      LeaderCall call, RecordActivityTaskHeartbeatRequest request, LagWindowErrors errors) {
     TaskToken token = TaskTokens.parseToken(request.getTaskToken());
     return decideReport(
         call,
         token,
         RecordActivityTaskHeartbeatResponse.parser(),
-        update -> ActivityTaskHandler.recordHeartbeat(update.getDecision(), token, request));
+        update -> ActivityTaskHandler.recordHeartbeat(update.getDecision(), token, request))
+        .exceptionallyCompose(
+            failure -> new StrandedRequest(call, request, errors).checkActivityReport(token, failure));
   }
 
   /** An activity ID also matches later attempts, later activities and later runs. */

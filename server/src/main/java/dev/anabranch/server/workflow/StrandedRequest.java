@@ -23,6 +23,8 @@ import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.util.List;
+import dev.anabranch.protocol.state.TaskToken;
+
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -39,6 +41,26 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
             new ApiException(
                 Code.UNAVAILABLE, "This site is not active, and has not received the update."))
         : checkRefusal(failure);
+  }
+
+  /**
+   * Like {@link #checkRefusal}, for a report on the activity {@code token}. No site re-injects it,
+   * but the tail can hold the activity's start, and then the report must be repeated.
+   */
+  <R> CompletableFuture<R> checkActivityReport(TaskToken token, Throwable failure) {
+    Partition partition = call.getPartition();
+    if (ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND
+        || !partition.getWriteGate().hasOpenLagWindow(call.getKey().namespaceId())) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return partition
+        .readWorkflow(call.getKey())
+        .thenCompose(
+            snapshot ->
+                token.hasStartTransitionId()
+                        && snapshot.getBranch().contains(token.getStartTransitionId())
+                    ? CompletableFuture.failedFuture(failure)
+                    : checkRefusal(failure));
   }
 
   /** Fails with {@code failure} if the refusal stands, and otherwise with {@code UNAVAILABLE}. */

@@ -14,6 +14,13 @@ import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +63,65 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofMinutes(3));
 
     assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void resultOfAStrandedActivityIsRefusedOnlyOnceItsBranchHasLost(boolean isById, boolean forks) {
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID);
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(pollWorkflowTask(east).getTaskToken());
+    completion
+        .addCommandsBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setActivityId("customs")
+        .setTaskQueue(RequestFactory.TASK_QUEUE)
+        .setStartToCloseTimeout(Durations.fromDays(3))
+        .getActivityTypeBuilder()
+        .setName("clear");
+    east.getClient()
+        .call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+    ByteString token = pollActivityTask(east).getTaskToken();
+    west.getClient().failOverByForce();
+    if (forks) {
+      west.getClient().startWorkflow(WORKFLOW_ID);
+    }
+    Runnable report = isById ? this::completeActivityById : () -> completeActivity(token);
+
+    assertThat(catchApiException(report).getCode())
+        .isEqualTo(forks ? Code.NOT_FOUND : Code.UNAVAILABLE);
+
+    if (!forks) {
+      scenario.healFaults();
+      scenario.runFor(Duration.ofSeconds(5));
+      report.run();
+      assertThat(getEvents(west, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)).hasSize(1);
+    }
+  }
+
+  private void completeActivity(ByteString token) {
+    west.getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
+            RespondActivityTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(token)
+                .build());
+  }
+
+  private void completeActivityById() {
+    west.getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
+            RespondActivityTaskCompletedByIdRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setWorkflowId(WORKFLOW_ID)
+                .setActivityId("customs")
+                .build());
   }
 
   @Test
