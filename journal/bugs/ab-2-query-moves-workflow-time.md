@@ -5,6 +5,9 @@
 - **Cause:** The speculative task directly followed a Completed event. Core replays the two tasks as one, at the later time, and keeps that state although the task is discarded.
 - **Fix:** The worker gets such a task with the time, history size and continue-as-new suggestion of the previous one (`QueryTasks.backdateTask`).
 - **Rejected on paper:** Waiting for confirmation, which would fail the queries of most idle workflows under lag.
+- **Regression:** An independent tester (a model) showed that a new build's `patched` call gave such a task a command. The task was stored with its real time, and the run
+  then failed its replay. A completion with commands is now refused, so the worker evicts the run, and that query waits for confirmation
+  (`QueryOnlyTaskTest.isDiscardedAndRefusedIfItHasCommands`).
 - **Test:** `QueryTaskTest.speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows`
 - **Simulator:** Its invariants accept a transient event with exactly these values (`TransientEvents.backdate`).
 - **Cost:** One more read of the history for such a query.

@@ -38,6 +38,9 @@ public final class WorkflowTaskCompletionHandler {
       Decision decision, TaskToken token, RespondWorkflowTaskCompletedRequest request) {
     PendingWorkflowTask task = WorkflowTaskHandler.requireStartedTask(decision, token);
     checkRequest(request, decision.getLimits());
+    if (repeatsPreviousTask(decision.getRun(), request)) {
+      return refuseQueryTask(decision);
+    }
     int recordCount = decision.getRecordCount();
     try {
       return isDiscardable(decision.getRun(), request)
@@ -47,6 +50,35 @@ public final class WorkflowTaskCompletionHandler {
       decision.truncateRecords(recordCount);
       return rejectCompletion(decision, task, request, e);
     }
+  }
+
+  /**
+   * Returns whether a task that delivered only queries has commands. No event precedes it, so its
+   * worker has run the previous task as part of it, and has decided otherwise than the history.
+   */
+  private static boolean repeatsPreviousTask(
+      RunState run, RespondWorkflowTaskCompletedRequest request) {
+    PendingWorkflowTask task = run.getWorkflowTask();
+    return WorkflowTaskScheduler.isTransient(task)
+        && task.getAttempt() == 1
+        && run.getNextEventId() == run.getPreviousStartedEventId() + 2
+        && Updates.getDeliveredUpdateIds(run).isEmpty()
+        && request.getMessagesCount() == 0
+        && (request.getCommandsCount() > 0 || request.getForceCreateNewWorkflowTask());
+  }
+
+  /** The error makes the worker evict the run. A query that still waits asks for another task. */
+  private static WorkflowTaskCompletion refuseQueryTask(Decision decision) {
+    WorkflowTaskFailures.discardSpeculativeTask(decision);
+    if (EventBuffer.flushEvents(decision)) {
+      WorkflowTaskScheduler.scheduleTask(decision);
+    }
+    scheduleTaskForUpdates(decision);
+    return new WorkflowTaskCompletion(
+        Errors.createNotFound(
+            "Workflow task not found: it only carried queries, and its commands are discarded."),
+        List.of(),
+        0);
   }
 
   private static void checkRequest(

@@ -89,7 +89,7 @@ public final class WorkflowTaskFailures {
     WorkflowTaskScheduler.scheduleSpeculativeTask(decision);
   }
 
-  private static void discardSpeculativeTask(Decision decision) {
+  static void discardSpeculativeTask(Decision decision) {
     WorkflowTaskScheduler.discardTransientTask(decision, /* failed= */ false);
     WorkflowTaskScheduler.setStickyQueue(decision, StickyQueue.getDefaultInstance());
   }

@@ -47,6 +47,17 @@ class QueryOnlyTaskTest {
     assertThat(branch.getEventTypes(5)).isEqualTo(eventTypes);
   }
 
+  /** Core runs the previous task again as part of this one, where {@code patched} adds a marker. */
+  @Test
+  void isDiscardedAndRefusedIfItHasCommands() {
+    branch.signal("scan");
+
+    assertThat(branch.completeTask(Commands.startTimer("timer", 60_000)).rejection()).isNotNull();
+
+    assertThat(branch.getEventTypes(5))
+        .containsExactly("WorkflowExecutionSignaled", "WorkflowTaskScheduled");
+  }
+
   @Test
   void isDiscardedWhenItTimesOut() {
     branch.advanceTime(10_000);

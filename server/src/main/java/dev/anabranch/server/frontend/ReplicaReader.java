@@ -19,6 +19,9 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import com.google.common.collect.Maps;
+import io.temporal.api.enums.v1.EventType;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -121,12 +124,21 @@ final class ReplicaReader {
   /** Returns whether {@code localResponse} describes the run {@code active} or a predecessor. */
   private static boolean leadsToRun(
       ByteString localResponse, DescribeWorkflowExecutionResponse active) {
-    var localRun = WorkflowMethods.DESCRIBE.parseResponse(localResponse).getWorkflowExecutionInfo();
+    var local = WorkflowMethods.DESCRIBE.parseResponse(localResponse);
+    var localRun = local.getWorkflowExecutionInfo();
     var activeRun = active.getWorkflowExecutionInfo();
     return localRun.getExecution().equals(activeRun.getExecution())
         || (!localRun.hasCloseTime()
             && localRun.getFirstRunId().equals(activeRun.getFirstRunId())
-            && !active.getWorkflowExtendedInfo().hasLastResetTime());
+            && getOriginRequestIds(local).equals(getOriginRequestIds(active)));
+  }
+
+  /** A reset replaces the request ID of the start, and later runs keep it. */
+  private static Set<String> getOriginRequestIds(DescribeWorkflowExecutionResponse response) {
+    return Maps.filterValues(
+            response.getWorkflowExtendedInfo().getRequestIdInfosMap(),
+            info -> info.getEventType() == EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED)
+        .keySet();
   }
 
   /** Returns the ID of the run {@code runId}, or of the current one, at the active site. */

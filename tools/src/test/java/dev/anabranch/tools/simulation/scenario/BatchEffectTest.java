@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A batch of resets or deletions, which no site re-injects, has the effect that it reports. */
 final class BatchEffectTest {
@@ -78,6 +79,27 @@ final class BatchEffectTest {
 
     assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
     assertThat(west.listRuns()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A batch does not return to the runs that arrive after it has read their page",
+      withExceptions = AssertionError.class)
+  void batchSelectsTheRunsWhoseStartsAreStranded() {
+    scenario.getSite("east").holdReplication();
+    WORKFLOW_IDS.forEach(workflowId -> east.startWorkflow(workflowId, AWAIT_END));
+    west.failOverByForce();
+    StartBatchOperationRequest.Builder request = createReset("ExecutionStatus = 'Running'");
+    request.getTerminationOperationBuilder();
+    west.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(west.listRuns())
+        .hasSize(WORKFLOW_IDS.size())
+        .allMatch(run -> run.getStatus() == WORKFLOW_EXECUTION_STATUS_TERMINATED);
   }
 
   @Test

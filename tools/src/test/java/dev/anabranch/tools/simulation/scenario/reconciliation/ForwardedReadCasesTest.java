@@ -218,6 +218,35 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void descriptionDoesNotNameARunThatAResetHasReplacedByAChain() {
+    String runId =
+        startReplicatedWithWorker(AWAIT_RELEASE, new Step.ContinueAsNew(), AWAIT_RELEASE);
+    NetworkFault hold = east.holdReplication();
+    var execution = RequestFactory.createExecution(WORKFLOW_ID, "");
+    west.getClient()
+        .call(
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            scenario.getRequests().createReset(execution, 4));
+    sendSignal(west, "release");
+    scenario.runFor(Duration.ofSeconds(1));
+    var request =
+        DescribeWorkflowExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setExecution(execution);
+
+    var description =
+        west.getClient()
+            .getChannel()
+            .callWithRetries(
+                WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(2));
+    hold.heal();
+
+    var run = scenario.getScheduler().awaitResult(description).getWorkflowExecutionInfo();
+    assertThat(run.getExecution().getRunId()).isNotEqualTo(runId).isEqualTo(getCurrentRunId(east));
+  }
+
+  @Test
   void replicaDescribesAChainThatHasContinuedOrWhoseActiveSiteIsDown() {
     String runId =
         startReplicatedWithWorker(AWAIT_RELEASE, new Step.ContinueAsNew(), AWAIT_RELEASE);
