@@ -3,7 +3,7 @@
 - **Found by:** an independent tester (a model), clients
 - **Symptom:** The update arrived during the task that continued as new, and the next run did not accept it within the SDK's first wait.
 - **Cause:** The update moved to the next run. The SDK's repeat still named the first run, and was refused because that run was not current.
-- **Fix:** If the current run has the update, and the named run is of its chain, the repeat waits for it (`UpdateHandlers.mayHaveMoved`).
+- **Fix:** If the current run has the update, and the named run is of its chain or deleted, the repeat waits for it (`UpdateHandlers.mayHaveMoved`).
 - **Failed attempt:** Looking for the update after the refusal. The refusal was already recorded, so each further attempt needed a probe of the client.
 - **Test:** `RepeatedUpdateTest.repeatThatNamesItsRunFollowsTheUpdateToTheNextRun`
 - **Cost:** None.

@@ -10,5 +10,5 @@
   (`QueryOnlyTaskTest.isDiscardedAndRefusedIfItHasCommands`).
 - **Test:** `QueryTaskTest.speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows`
 - **Simulator:** Its invariants accept a transient event with exactly these values (`TransientEvents.backdate`).
-- **Cost:** One more read of the history for such a query.
+- **Cost:** One more read of the history for such a query. One whose worker sends commands times out if the lag outlasts it.
 - **Remains:** The history length is an event ID, so that worker sees a length that is higher by 3 in the previous task.

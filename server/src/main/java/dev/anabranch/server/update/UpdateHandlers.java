@@ -87,9 +87,15 @@ final class UpdateHandlers {
     }
     return call.getPartition()
         .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
-        .thenApply(
-            namedRun -> {
-              if (!Runs.getFirstRunId(namedRun).equals(admission.run().firstRunId())) {
+        .handle(
+            (namedRun, failure) -> {
+              if (failure != null
+                  && ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND) {
+                throw ApiException.fromFailure(failure);
+              }
+              // A deleted run can have passed the update on, so its repeat must not be refused.
+              if (failure == null
+                  && !Runs.getFirstRunId(namedRun).equals(admission.run().firstRunId())) {
                 throw Errors.createRunClosed();
               }
               return admission;

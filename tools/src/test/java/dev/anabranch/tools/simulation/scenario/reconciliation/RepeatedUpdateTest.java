@@ -213,6 +213,8 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
             .setWorkflowExecution(execution);
     assertThat(catchApiException(() -> east.getClient().call(method, otherUpdate.build())))
         .hasMessageContaining("is not the current run");
+    deleteRun(east, runId);
+    assertThat(east.getClient().call(method, request).getOutcome().hasSuccess()).isTrue();
   }
 
   private UpdateWorkflowExecutionResponse sendUpdate(SimulatedSite site) {
