@@ -50,7 +50,9 @@ final class ActivityHandlers {
         WorkflowMethods.CANCEL_ACTIVITY,
         RespondActivityTaskCanceledRequest::getTaskToken,
         ActivityTaskHandler::cancel);
-    endpoint.register(WorkflowMethods.RECORD_HEARTBEAT, (call, request) -> recordHeartbeat(call, request, endpoint.getLagWindowErrors()));
+    endpoint.register(
+        WorkflowMethods.RECORD_HEARTBEAT,
+        (call, request) -> recordHeartbeat(call, request, endpoint.getLagWindowErrors()));
   }
 
   private static <Q extends Message, R extends Message> void registerOutcome(
@@ -169,12 +171,13 @@ final class ActivityHandlers {
       LeaderCall call, RecordActivityTaskHeartbeatRequest request, LagWindowErrors errors) {
     TaskToken token = TaskTokens.parseToken(request.getTaskToken());
     return decideReport(
-        call,
-        token,
-        RecordActivityTaskHeartbeatResponse.parser(),
-        update -> ActivityTaskHandler.recordHeartbeat(update.getDecision(), token, request))
+            call,
+            token,
+            RecordActivityTaskHeartbeatResponse.parser(),
+            update -> ActivityTaskHandler.recordHeartbeat(update.getDecision(), token, request))
         .exceptionallyCompose(
-            failure -> new StrandedRequest(call, request, errors).checkActivityReport(token, failure));
+            failure ->
+                new StrandedRequest(call, request, errors).checkActivityReport(token, failure));
   }
 
   /** An activity ID also matches later attempts, later activities and later runs. */

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No worker answers or decides from a history or a cache that is outdated. */
 class QueryTaskTest {
@@ -227,6 +228,23 @@ class QueryTaskTest {
   /** Core replays Completed and Scheduled as a heartbeat, at the time of the later task. */
   @Test
   void speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows() {
+    List<HistoryEvent> starts = listStartsOfAQueryTaskUnderLag();
+
+    assertThat(starts).map(HistoryEvent::getEventId).containsExactly(3L, 6L);
+    assertThat(starts.getLast().getEventTime()).isEqualTo(starts.getFirst().getEventTime());
+    assertThat(starts.getLast().getWorkflowTaskStartedEventAttributes().getHistorySizeBytes())
+        .isEqualTo(starts.getFirst().getWorkflowTaskStartedEventAttributes().getHistorySizeBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The history length is the ID of the last Started event",
+      withExceptions = AssertionError.class)
+  void queryUnderLagKeepsTheHistoryLengthOfThePreviousTask() {
+    assertThat(listStartsOfAQueryTaskUnderLag().getLast().getEventId()).isEqualTo(3);
+  }
+
+  private List<HistoryEvent> listStartsOfAQueryTaskUnderLag() {
     scenario.getSite("east").holdReplication();
     worker.scheduleActivities(WORKFLOW_ID, List.of());
     scenario.runFor(Duration.ofSeconds(5));
@@ -243,14 +261,9 @@ class QueryTaskTest {
 
     Futures.logUnexpectedFailure(startQuery(client));
 
-    List<HistoryEvent> starts =
-        scenario.getScheduler().awaitResult(task).getHistory().getEventsList().stream()
-            .filter(HistoryEvent::hasWorkflowTaskStartedEventAttributes)
-            .toList();
-    assertThat(starts).map(HistoryEvent::getEventId).containsExactly(3L, 6L);
-    assertThat(starts.getLast().getEventTime()).isEqualTo(starts.getFirst().getEventTime());
-    assertThat(starts.getLast().getWorkflowTaskStartedEventAttributes().getHistorySizeBytes())
-        .isEqualTo(starts.getFirst().getWorkflowTaskStartedEventAttributes().getHistorySizeBytes());
+    return scenario.getScheduler().awaitResult(task).getHistory().getEventsList().stream()
+        .filter(HistoryEvent::hasWorkflowTaskStartedEventAttributes)
+        .toList();
   }
 
   @Test

@@ -247,6 +247,21 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The replica answers in place of an unreachable active site",
+      withExceptions = AssertionError.class)
+  void replacedRunIsNotDescribedWhileTheActiveSiteIsUnreachable() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    west.getClient().startWorkflow(WORKFLOW_ID);
+    east.killNodes();
+
+    assertThat(catchApiException(() -> getCurrentRunId(west)).getCode())
+        .isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
   void replicaDescribesAChainThatHasContinuedOrWhoseActiveSiteIsDown() {
     String runId =
         startReplicatedWithWorker(AWAIT_RELEASE, new Step.ContinueAsNew(), AWAIT_RELEASE);
