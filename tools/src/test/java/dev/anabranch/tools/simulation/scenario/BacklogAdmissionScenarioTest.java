@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saturated node refuses each kind of start on a task queue whose tasks wait long. */
 final class BacklogAdmissionScenarioTest extends MemoryFixture {
@@ -71,6 +73,24 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
 
     assertThat(repeats).noneMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(collectFailureCodes(StartKind.UPDATE_WITH_START, "backlogged")).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node recognizes a repeat only after it has answered the first call",
+      withExceptions = AssertionError.class)
+  void admitsTheRepeatOfAnUpdateWithStartThatItHasNotAnswered() {
+    startWaitingWorkflows();
+    var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    ExecuteMultiOperationRequest request = createUpdateWithStart("admitted", "backlogged");
+    var firstCall = east.getClient().getChannel().call(method, request, Duration.ofMinutes(1));
+    completeDelayedTasks();
+    checkState(!firstCall.isDone(), "The first call has ended");
+
+    var repeats = sendCalls(START_COUNT, method, request);
+    scenario.runFor(Duration.ofMillis(200));
+
+    assertThat(repeats).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   private void startWaitingWorkflows() {

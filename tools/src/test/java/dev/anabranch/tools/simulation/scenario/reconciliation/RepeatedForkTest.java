@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
@@ -15,6 +16,7 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps and retried requests that several losing branches contain. */
 class RepeatedForkTest extends HeldInputFixture {
@@ -53,6 +55,22 @@ class RepeatedForkTest extends HeldInputFixture {
         .isEqualTo(Code.NOT_FOUND);
     assertThat(getStepResults(central)).containsExactly("x@east");
     finishScenario();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Before the salvage, the site cannot know whether the winner will schedule the step",
+      withExceptions = ApiException.class)
+  void retryOfAResultThatIsSalvagedLaterIsAcknowledged() {
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    completeCharge(east, charge);
+    forkAndHeal();
+
+    reportResult(charge, "x@east");
+
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+    assertThat(getStepResults(central)).containsExactly("x@east");
   }
 
   @Test
