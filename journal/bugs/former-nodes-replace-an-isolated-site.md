@@ -8,8 +8,7 @@
   a new incarnation. Former voters register only if most recorded voters have joined them, the site is retired, or they were started from a backup.
 - **Tests.** `DuplicateSiteTest`: `formerNodesServeNothingWhileTheSiteIsIsolated`, `formerNodesOnCopiesServeNothingAfterTheOtherSitesHaveRestarted` and
   `formerNodesReplaceALostSiteOnceItIsRetired` failed before. `formerNodesResumeUnattendedTogetherWithTheCurrentOnes` shows that the whole site needs no operator.
-- **Cost.** A lost site that starts again only on nodes that it had left waits for `retire-site`. If it starts on all its nodes, it registers up to 5 s later.
-  Each change of a site's metadata voters takes one directory revision. The record needs format version 3.
+- **Cost.** A lost site that starts again only on nodes that it had left waits for `retire-site`. Each change of a site's metadata voters takes one directory revision. The record needs format version 3.
 
 ## Current nodes deleted their replicas
 
@@ -21,9 +20,21 @@
 - **Tests.** `DuplicateSiteTest.currentNodesKeepTheirDataWhenTheyStartBesideFormerNodes` and `ReturningNodeTest.currentNodesHaltWithTheirDataWhenTheyReachFoundersOnDiskCopies`.
   Both failed before.
 
+## Mistakes in the first fix
+
+An independent tester (a model) showed both on real processes.
+
+- **The refused leader registered when the current nodes returned,** and the directory then refused those for good. Their leader announced itself to the former nodes, which followed it and
+  reported its live nodes as their own. In the simulator their partitions also served under its lease. The registration now lists only nodes whose heartbeats the registering leader
+  has received. And a node that has followed a metadata leader, but has never had a lease, ignores the announcements of a leader that its site state does not list. If such a node is cut
+  off while all nodes that it knows are replaced, it needs a restart. `formerLeaderDoesNotRegisterWithTheNodesOfTheCurrentOne` failed before.
+- **A leftover `--restore-from` exempted disk copies.** The exemption now covers only the first incarnation of a site that was founded from a backup, until its first lease.
+  See `formerNodesOnCopiesServeNothingWithTheBackupOfAnEarlierRestore` and `backupRestoresALostSiteOnFormerNodes`.
+
 ## What remains
 
 - With one site, or if the site had no lease from its move until the return, nothing outside the former nodes knows of the move. No fix is possible; see `former-members-on-disk-copies.md`.
 - Refused nodes still elect partition leaders. If their copies list a current node as a replica, and their terms have overtaken its own, their entries reach it when it returns.
   `currentNodesKeepTheirDataBesideCopiesThatListThem`, expected to fail, shows a partition that then elects no leader. Holding elections back until the site is registered was
   rejected on paper: an isolated site needs leaders for `backup create` and `declare-lost`.
+- From the code: a former node can still find the current metadata leader by asking a node that it knows. Its partitions can then serve until it is told to delete them.

@@ -6,6 +6,8 @@
 - **Fix.** A node with `--accept-data-loss` that has never reached a metadata leader asks all members itself (`LostMetadataSurvey`). If none has a replica for ten rounds, the first
   such node creates the group with the latest site state that any member has stored. The group has no site identity, so the site registers as a new incarnation.
 - **Tests.** `LostPartitionTest.createsSiteMetadataAgain` was expected to fail before. `createsSiteMetadataAgainOnlyWithAllMembersAndAnAcceptedLoss` covers the conditions.
+- **Empty replicas.** An independent tester (a model) let the voters lose their disks in turn. The last one's requests for votes had created empty replicas at the others, so the group
+  never counted as lost, nor did a partition. Replicas without rows and members no longer count. `createsGroupAgainWhoseVotersLostTheirDisksInTurn` covers both.
 - **Remaining.** With one site, the same voters held the only copies of the namespaces. A new global group would give them new IDs, and so hide every workflow.
   Such a site needs a backup (`createsMetadataOfTheOnlySiteAgain`, expected to fail).
 - **Cost.** None.

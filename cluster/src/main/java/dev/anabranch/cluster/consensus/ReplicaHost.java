@@ -33,7 +33,7 @@ public interface ReplicaHost extends AutoCloseable {
 
   /**
    * Creates {@code group} without rows, and with this node as its only voter, unless the node has a
-   * replica of it. Call it only if no other node has one.
+   * replica of it that is not empty. Call it only if no other node has one.
    */
   CompletableFuture<Void> recreateGroup(GroupId group);
 

@@ -103,8 +103,10 @@ final class ReplicaLoop {
   }
 
   void recreateGroup(GroupId group) {
-    if (findReplica(group) == null) {
-      getOrAddReplica(group.getNumber()).recreateGroup();
+    Replica replica = getOrAddReplica(group.getNumber());
+    ReplicaStatus status = replica.getStatus();
+    if (replica.isDropped() || (status != null && status.isEmpty())) {
+      replica.recreateGroup();
     }
   }
 

@@ -27,4 +27,10 @@ public record ReplicaStatus(
     boolean recovering,
     long appliedIndex,
     boolean commitStalled,
-    @Nullable ElectionWait electionWait) {}
+    @Nullable ElectionWait electionWait) {
+
+  /** Returns whether the replica has no rows and no members, as after a mere request for a vote. */
+  public boolean isEmpty() {
+    return voters.isEmpty() && appliedIndex == 0;
+  }
+}

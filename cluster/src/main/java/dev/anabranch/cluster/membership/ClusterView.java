@@ -51,6 +51,7 @@ final class ClusterView implements Topology {
   private volatile List<NodeId> reportedLiveNodes;
   private volatile List<NodeId> liveNodes;
   private volatile List<NodeId> servingNodes;
+  private volatile List<NodeId> reportingNodes = List.of();
   private volatile List<NodeId> reportedGlobalVoters = List.of();
 
   ClusterView(MembershipOptions options, NodeClock clock, PeerNetwork network) {
@@ -113,9 +114,13 @@ final class ClusterView implements Topology {
   }
 
   @Override
-  public boolean isStartedFromBackup() {
-    String backupId = options.restore().getBackupId();
-    return !backupId.isEmpty() && backupId.equals(state.getRestore().getBackupId());
+  public List<NodeId> getReportingNodes() {
+    return reportingNodes;
+  }
+
+  @Override
+  public boolean isFoundedFromBackup() {
+    return !state.getRestore().getBackupId().isEmpty();
   }
 
   @Override
@@ -235,6 +240,10 @@ final class ClusterView implements Topology {
       reportedGlobalVoters = WireNames.decodeNodes(response.getGlobalVotersList());
     }
     refreshLiveNodes();
+  }
+
+  void setReportingNodes(List<NodeId> nodes) {
+    reportingNodes = nodes;
   }
 
   void updateReplicaStatus(ReplicaStatus status) {

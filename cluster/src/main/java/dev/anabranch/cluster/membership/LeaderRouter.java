@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
   private final GroupRoute globalRoute;
   private final LongAdder callCount = new LongAdder();
   private final Map<GroupId, Long> epochsByLedGroup = new ConcurrentHashMap<>();
+  private volatile Predicate<NodeId> metadataLeaderFilter = _ -> true;
 
   LeaderRouter(
       NodeRuntime runtime, PeerTransport transport, ReplicaHost replicaHost, ClusterView view) {
@@ -125,6 +127,11 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
     return callCount.sum();
   }
 
+  /** Ignores the announcements of site metadata leaders that fail {@code filter}. */
+  void setMetadataLeaderFilter(Predicate<NodeId> filter) {
+    metadataLeaderFilter = filter;
+  }
+
   /** Returns whether this node has an open session of {@code group}. */
   boolean isLeader(GroupId group) {
     return epochsByLedGroup.containsKey(group);
@@ -149,6 +156,9 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
   private void handleAnnouncement(NodeId leader, LeaderAnnouncement announcement) {
     view.recordContact(leader);
     GroupId group = WireNames.decodeGroup(announcement.getGroup(), view.getPartitionCount());
+    if (group.equals(GroupId.SITE_METADATA) && !metadataLeaderFilter.test(leader)) {
+      return;
+    }
     getRoute(leader.site(), group).confirmLeader(leader, announcement.getEpoch());
     if (group.kind() == GroupKind.PARTITION && leader.site().equals(localNode.site())) {
       services.forEach(service -> service.handleRemoteSession(group, announcement.getEpoch()));

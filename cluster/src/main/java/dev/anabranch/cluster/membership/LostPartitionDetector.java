@@ -68,10 +68,12 @@ final class LostPartitionDetector {
       return List.of();
     }
     Set<Integer> hostedGroups = new HashSet<>();
-    state
-        .getMembersList()
-        .forEach(
-            member -> hostedGroups.addAll(getHeartbeat(member.getName()).getHostedGroupsList()));
+    for (Member member : state.getMembersList()) {
+      HeartbeatRequest heartbeat = getHeartbeat(member.getName());
+      heartbeat.getHostedGroupsList().stream()
+          .filter(group -> !heartbeat.getEmptyGroupsList().contains(group))
+          .forEach(hostedGroups::add);
+    }
     return IntStream.range(0, state.getPartitionsCount())
         .mapToObj(GroupId::forPartition)
         .filter(group -> !hostedGroups.contains(WireNames.encodeGroup(group)))

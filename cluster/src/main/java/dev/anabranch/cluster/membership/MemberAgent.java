@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +70,9 @@ final class MemberAgent {
   /** Ends the effect of {@code --accept-data-loss}, which must not cover a later loss. */
   private boolean hasHadAllPartitions;
 
-  private boolean hasReachedController;
+  private final BooleanSupplier hasLease;
+  private volatile boolean hasReachedController;
+  private volatile boolean hasHadLease;
 
   private volatile boolean warmingUp;
   private volatile double peerCallsPerSecond;
@@ -81,8 +84,10 @@ final class MemberAgent {
       ReplicaHost replicaHost,
       LeaderRouter router,
       ClusterView view,
-      SiteStateFile stateFile)
+      SiteStateFile stateFile,
+      BooleanSupplier hasLease)
       throws IOException {
+    this.hasLease = hasLease;
     this.options = options;
     this.runtime = runtime;
     this.loop = runtime.getControlLoop();
@@ -164,6 +169,19 @@ final class MemberAgent {
                 > DISCONNECTION_TIMEOUT.toNanos());
   }
 
+  /**
+   * A node whose metadata leaders have never obtained a lease can belong to a second group of
+   * former nodes. It must not follow the current leader of its site, whose lease would let the
+   * partitions of that group serve. Any thread can call this.
+   */
+  boolean acceptsMetadataLeader(NodeId leader) {
+    SiteState state = view.getState();
+    return !hasReachedController
+        || hasHadLease
+        || state.getPastMetadataVotersList().contains(leader.name())
+        || state.getMetadata().getNodesList().contains(leader.name());
+  }
+
   GlobalFounding getGlobalFounding() {
     return globalFounding;
   }
@@ -191,7 +209,8 @@ final class MemberAgent {
         .setGlobalLearner(globalStatus != null && globalStatus.learners().contains(localNode))
         .setLacksMetadataReplica(
             replicaHost.getStatuses().stream()
-                .noneMatch(status -> status.group().equals(GroupId.SITE_METADATA)))
+                .noneMatch(
+                    status -> status.group().equals(GroupId.SITE_METADATA) && !status.isEmpty()))
         .setAcceptsMetadataLoss(acceptsMetadataLoss())
         .addAllAbandonedSites(view.listAbandonedSites())
         .setState(
@@ -305,6 +324,9 @@ final class MemberAgent {
     }
     for (ReplicaStatus status : replicaHost.getStatuses()) {
       request.addHostedGroups(WireNames.encodeGroup(status.group()));
+      if (status.isEmpty()) {
+        request.addEmptyGroups(WireNames.encodeGroup(status.group()));
+      }
       boolean followsGlobalLeader =
           status.group().kind() == GroupKind.GLOBAL_METADATA
               && status.leader() != null
@@ -345,6 +367,7 @@ final class MemberAgent {
       return;
     }
     replicaHost.getFoundingFilter().setConfirmed(true);
+    hasHadLease = hasHadLease || hasLease.getAsBoolean();
     hasReachedController = true;
     hasHadAllPartitions |= response.getHasAllPartitions();
     if (!router.isLeader(GroupId.SITE_METADATA)) {

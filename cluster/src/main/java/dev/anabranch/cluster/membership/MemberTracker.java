@@ -9,6 +9,7 @@ import dev.anabranch.protocol.membership.NodePerformance;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -134,6 +135,14 @@ final class MemberTracker {
     return findHeartbeat(name)
         .filter(heartbeat -> heartbeat.hasMember() && !heartbeat.hasPerformance())
         .isPresent();
+  }
+
+  /** Returns the live nodes from which this controller has received a heartbeat. */
+  List<NodeId> listReportingNodes() {
+    return contactsByName.keySet().stream()
+        .filter(name -> findHeartbeat(name).filter(HeartbeatRequest::hasMember).isPresent())
+        .map(name -> new NodeId(site, name))
+        .toList();
   }
 
   /** Returns the last heartbeat of a live node. */

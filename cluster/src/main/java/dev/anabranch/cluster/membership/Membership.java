@@ -59,7 +59,9 @@ public final class Membership {
             replicaHost,
             router,
             view,
-            new SiteStateFile(runtime, disk));
+            new SiteStateFile(runtime, disk),
+            () -> hasLease.getAsBoolean());
+    router.setMetadataLeaderFilter(agent::acceptsMetadataLeader);
     electionWaits = new ElectionWaits(loop, transport, replicaHost, view);
     scopeSurvey =
         new GlobalScopeSurvey(loop, transport, router, view, replicaHost.getFoundingFilter());

@@ -203,7 +203,9 @@ final class SiteController implements GroupLeader {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    view.setReportingNodes(List.of());
+  }
 
   private static SiteState parseState(byte @Nullable [] row, SiteState foundingState) {
     return row == null ? foundingState : StoredRows.parseRow(SiteState.parser(), row);
@@ -274,6 +276,7 @@ final class SiteController implements GroupLeader {
 
   private void runTicks() {
     tracker.refreshReports();
+    view.setReportingNodes(tracker.listReportingNodes());
     if (!stagedState.getFounding()) {
       stagedState.getMembersList().forEach(this::updateMemberState);
       updateSlowNodes();

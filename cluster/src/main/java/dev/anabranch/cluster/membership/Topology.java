@@ -33,8 +33,13 @@ public interface Topology {
    */
   List<NodeId> getMetadataVoters();
 
-  /** Returns whether this process has started with the backup from which its site was founded. */
-  boolean isStartedFromBackup();
+  /**
+   * Returns the live nodes that send their heartbeats to this node, while it leads the site
+   * metadata group. Unlike {@link #getLiveNodes}, it never comes from another leader.
+   */
+  List<NodeId> getReportingNodes();
+
+  boolean isFoundedFromBackup();
 
   /** Returns the voters of the global metadata group: up to three per site. */
   List<NodeId> getGlobalVoters();

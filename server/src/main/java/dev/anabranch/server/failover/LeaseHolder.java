@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,9 +49,6 @@ final class LeaseHolder {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final int REFUSALS_PER_WARNING = 60;
 
-  /** A new metadata leader takes every member for live until it has missed 2 s of heartbeats. */
-  private static final int LIVENESS_ROUND_COUNT = 10;
-
   private final FailoverContext context;
   private final NodeClock clock;
   private final LeaderSession session;
@@ -60,7 +58,6 @@ final class LeaseHolder {
   private boolean registering;
   private boolean isRecordingVoters;
   private int refusalCount;
-  private long roundCount;
   private long heldSinceNanos;
   private SurvivorDeclaration reportedDeclaration = SurvivorDeclaration.getDefaultInstance();
   private long declarationReportNanos;
@@ -98,7 +95,6 @@ final class LeaseHolder {
       continueInSession(siteDirectory.storeCachedDirectory(), _ -> {});
       return;
     }
-    roundCount++;
     boolean hasRenewed = renewedSinceLastRound;
     if (identity.getIncarnation() == 0) {
       stageNewIncarnation();
@@ -268,9 +264,12 @@ final class LeaseHolder {
       command.setCommitDeclaration(context.cache().getDeclaration());
     } else {
       List<NodeId> liveNodes =
-          roundCount > LIVENESS_ROUND_COUNT
-              ? context.topology().getLiveNodes()
-              : context.topology().getMetadataVoters();
+          Stream.concat(
+                  context.topology().getMetadataVoters().stream(),
+                  context.topology().getReportingNodes().stream())
+              .distinct()
+              .toList();
+      boolean isFirstRegistration = !requester.getIsSuccessor() && requester.getRenewalCount() == 0;
       command.setRegisterSite(
           RegisterSiteCommand.newBuilder()
               .setSite(context.getLocalSite())
@@ -278,7 +277,7 @@ final class LeaseHolder {
               .setHadLease(requester.getRenewalCount() > 0)
               .setMetadataVoters(describeVoters(requester))
               .addAllLiveNodeNames(Lists.transform(liveNodes, NodeId::name))
-              .setFromBackup(context.topology().isStartedFromBackup())
+              .setFromBackup(isFirstRegistration && context.topology().isFoundedFromBackup())
               .addAllNodeNames(
                   Lists.transform(
                       context.topology().getNodes(context.getLocalSite()), NodeId::name)));
@@ -300,7 +299,11 @@ final class LeaseHolder {
 
   private void stageNewIncarnation() {
     long nonZeroIncarnation = context.runtime().getRandom().nextLong() | 1;
-    stageIdentity(SiteIdentity.newBuilder().setIncarnation(nonZeroIncarnation).build());
+    stageIdentity(
+        SiteIdentity.newBuilder()
+            .setIncarnation(nonZeroIncarnation)
+            .setIsSuccessor(identity.getIncarnation() != 0)
+            .build());
   }
 
   private void stageIdentity(SiteIdentity newIdentity) {

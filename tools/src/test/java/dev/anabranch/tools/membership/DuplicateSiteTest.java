@@ -16,10 +16,13 @@ import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -36,12 +40,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * those nodes.
  */
 final class DuplicateSiteTest {
+  private static final ScenarioOptions OPTIONS =
+      ScenarioOptions.DEFAULT.withPartitionCount(2).withAutomaticFailover(true);
   private static final String LOCAL_NAMESPACE = "local";
   private static final Duration SETTLING_TIME = Duration.ofSeconds(40);
   private static final Duration DEAD_NODE_TIMEOUT = Duration.ofMinutes(5);
 
-  private final Scenario scenario =
-      Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(2).withAutomaticFailover(true));
+  private final Scenario scenario = Scenario.start(OPTIONS);
   private final SimulatedSite east = scenario.getSite("east");
   private final List<SimulatedNode> founders = east.getNodes();
 
@@ -117,6 +122,26 @@ final class DuplicateSiteTest {
     restartBesideFounders(currentNodes, images, /* restartCount= */ 0);
   }
 
+  /** The current metadata leader announces itself to the founders, which are its silent members. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void formerLeaderDoesNotRegisterWithTheNodesOfTheCurrentOne(int delayMillis) {
+    createLocalNamespace();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    List<SimulatedNode> currentNodes = addNodes();
+    founders.forEach(this::removeNode);
+    east.killNodes();
+    startFounders(images);
+    scenario.runFor(Duration.ofSeconds(15).plusMillis(delayMillis));
+    east.expectSecondFounding();
+
+    currentNodes.forEach(SimulatedNode::start);
+    scenario.runFor(SETTLING_TIME);
+
+    var description = createClient(currentNodes.getFirst(), Scenario.NAMESPACE).describeNamespace();
+    assertThat(description.getLease().getRemainingMillis()).isPositive();
+  }
+
   /** Each restart raises the terms of the founders' groups, of which current nodes are members. */
   @Test
   @ExpectedToFail(
@@ -147,6 +172,39 @@ final class DuplicateSiteTest {
     startFounders(images);
 
     verifyFoundersServeNothing();
+  }
+
+  @Test
+  void formerNodesOnCopiesServeNothingWithTheBackupOfAnEarlierRestore(@TempDir Path directory)
+      throws IOException {
+    SimulatedBackup backup = restoreFounders(directory);
+    List<VirtualDisk.Image> images = east.copyDisks();
+    replaceFounders();
+    east.killNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    east.expectSecondFounding();
+    for (int index = 0; index < founders.size(); index++) {
+      founders.get(index).getMachine().getDisk().restoreImage(images.get(index));
+      backup.startNode(founders.get(index), OPTIONS, /* areAllSitesLost= */ false);
+    }
+
+    verifyFoundersServeNothing();
+  }
+
+  @Test
+  void backupRestoresALostSiteOnFormerNodes(@TempDir Path directory) throws IOException {
+    SimulatedBackup backup = restoreFounders(directory);
+    replaceFounders();
+    east.killNodes();
+
+    east.expectSecondFounding();
+    for (SimulatedNode founder : founders) {
+      founder.getMachine().getDisk().wipe();
+      backup.startNode(founder, OPTIONS, /* areAllSitesLost= */ false);
+    }
+
+    waitUntilFoundersServe();
   }
 
   @Test
@@ -184,6 +242,16 @@ final class DuplicateSiteTest {
     east.startNodes();
 
     waitUntilFoundersServe();
+  }
+
+  private SimulatedBackup restoreFounders(Path directory) throws IOException {
+    createLocalNamespace();
+    var backup = new SimulatedBackup(directory);
+    backup.downloadFiles(east.getClient(), SimulatedBackup.openBackup(east.getClient()));
+    scenario.expectLossOfConfirmedHistory();
+    backup.restoreSite(east, OPTIONS, /* areAllSitesLost= */ false);
+    scenario.runFor(SETTLING_TIME);
+    return backup;
   }
 
   private List<SimulatedNode> addNodes() {

@@ -123,6 +123,38 @@ final class LostPartitionTest {
     finishWorkflows();
   }
 
+  /** The last voter's requests for votes create empty replicas at the others. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 2", "false, 0"})
+  void createsGroupAgainWhoseVotersLostTheirDisksInTurn(boolean isMetadata, int lastIndex) {
+    startScenario(SIX_NODES.withSites(SITE_NAMES), "west");
+    GroupId group =
+        isMetadata
+            ? GroupId.SITE_METADATA
+            : IntStream.range(0, 4)
+                .mapToObj(GroupId::forPartition)
+                .filter(this::isOnFewestMetadataVoters)
+                .findFirst()
+                .orElseThrow();
+    List<SimulatedNode> lostNodes = listNodes(group::equals);
+    SimulatedNode lastNode = lostNodes.get(lastIndex);
+    wipeNodes(lostNodes.stream().filter(node -> !node.equals(lastNode)).toList());
+    // A leader would send them its log until it steps down.
+    scenario.runFor(Duration.ofSeconds(5));
+    site.startNodes();
+    scenario.runFor(WAIT_TIME);
+
+    wipeNodes(List.of(lastNode));
+    lastNode.startAcceptingDataLoss();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(lostNodes)
+        .allSatisfy(
+            node ->
+                assertThat(node.findNode().getReplicaHost().getStatuses())
+                    .anyMatch(status -> status.group().equals(group) && !status.recovering()));
+  }
+
   @Test
   void createsSiteMetadataAgainOnlyWithAllMembersAndAnAcceptedLoss() {
     startScenario(SIX_NODES.withSites(SITE_NAMES), "west");

@@ -44,8 +44,14 @@ public record SimulatedBackup(Path directory) {
     site.killNodes();
     for (SimulatedNode node : site.getNodes()) {
       node.getMachine().getDisk().wipe();
-      NodeConfig config = options.createConfig(node.getNodeId());
-      node.startFromBackup(RestoreSource.openBackup(getFiles(), config, areAllSitesLost));
+      startNode(node, options, areAllSitesLost);
     }
+  }
+
+  /** Starts {@code node} on its present disk, as {@code server --restore-from} does. */
+  public void startNode(SimulatedNode node, ScenarioOptions options, boolean areAllSitesLost)
+      throws IOException {
+    NodeConfig config = options.createConfig(node.getNodeId());
+    node.startFromBackup(RestoreSource.openBackup(getFiles(), config, areAllSitesLost));
   }
 }
