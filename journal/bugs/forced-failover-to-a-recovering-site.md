@@ -7,5 +7,5 @@
 - **Failed attempt.** Refusing every target that is catching up. That also refused failovers that succeed because the third site answers.
 - **Rejected.** Letting such a target activate without the tail, which can shorten a history that it has shown.
 - **Test.** `ShownTailTest.forcedFailoverIsAbortedIfTheCatchUpOfItsTargetEndsWithoutATail`.
-- **Remaining.** From the code, a catch-up that ends in the round trip between that check and the new version still leads to the wait. `describe` names the awaited site, and another forced failover ends it.
+- **Remaining.** A target that does not answer that check still leads to the wait, which is an expected failure in the same class. From the code, so does a catch-up that ends in the round trip after the check. `describe` names the awaited site, and another forced failover ends it.
 - **Cost.** Such a forced failover takes one more round trip, or 2 s if a partition of the target is silent. An aborted one has paused writes for about 6 s.

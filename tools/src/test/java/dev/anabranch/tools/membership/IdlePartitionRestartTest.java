@@ -2,14 +2,20 @@ package dev.anabranch.tools.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition without workflows has origin logs, so its restart is not taken for their loss. */
 final class IdlePartitionRestartTest {
@@ -33,6 +39,36 @@ final class IdlePartitionRestartTest {
 
     assertThat(east.getClient().describeNamespace().getNamespace().getFailoversList())
         .anyMatch(failover -> failover.getSourceSite().equals("east"))
+        .noneMatch(FailoverRecord::getSourceLost);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A partition that has never had an origin log is taken for one that has lost them",
+      withExceptions = AssertionError.class)
+  void restartBeforeTheFirstEntryMarksNoWindowAsLost() {
+    ScenarioOptions options =
+        ScenarioOptions.DEFAULT.withNodesPerSite(1).withAutomaticFailover(false);
+    VirtualEnvironment environment = new VirtualEnvironment(options.seed());
+    environment.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
+    Scenario scenario = Scenario.start(options, environment);
+    SimulatedSite west = scenario.getSite("west");
+    ScenarioClient central = scenario.getSite("central").getClient();
+    scenario.runFor(WAIT_TIME);
+    scenario.getScheduler().schedule(Duration.ofSeconds(2), west::killNodes);
+    central
+        .getChannel()
+        .sendCall(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover("west", true),
+            WAIT_TIME);
+    scenario.runFor(WAIT_TIME);
+    central.failOverByForce();
+
+    scenario.healFaults();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(central.describeNamespace().getNamespace().getFailoversList())
         .noneMatch(FailoverRecord::getSourceLost);
   }
 }

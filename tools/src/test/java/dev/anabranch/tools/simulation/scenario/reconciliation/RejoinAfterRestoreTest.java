@@ -3,6 +3,8 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West leaves a namespace after it has reclaimed workflows that are open in east's backup. */
 class RejoinAfterRestoreTest extends ThreeSiteFixture {
@@ -70,6 +73,42 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
 
     assertThat(isChangePending()).isFalse();
     assertThat(west.getClient().listRuns()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a joining site checks its garbage-collection watermark",
+      withExceptions = AssertionError.class)
+  void retiredSiteWithANewerBackupKeepsAReopenedWorkflow(@TempDir Path westDirectory)
+      throws IOException {
+    String runId = startReplicated(AWAIT_RELEASE);
+    SimulatedBackup eastBackup = new SimulatedBackup(directory);
+    eastBackup.downloadFiles(east.getClient(), SimulatedBackup.openBackup(east.getClient()));
+    deleteRun(east, runId);
+    scenario.runFor(Duration.ofMinutes(3));
+    SimulatedBackup westBackup = new SimulatedBackup(westDirectory);
+    westBackup.downloadFiles(west.getClient(), SimulatedBackup.openBackup(west.getClient()));
+    scenario.loseAllSites();
+    scenario.expectLossOfUnsavedHistory();
+    scenario.expectLossOfConfirmedHistory();
+    eastBackup.restoreSite(east, SHORT_RETENTION, true);
+    central.startNodes();
+    RetireSiteRequest retirement = RetireSiteRequest.newBuilder().setSite("west").build();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      scenario.runFor(SETTLING_TIME.multipliedBy(2));
+      east.getClient()
+          .getChannel()
+          .sendCall(AdminServiceGrpc.getRetireSiteMethod(), retirement, SETTLING_TIME);
+    }
+    scenario.runFor(SETTLING_TIME);
+    String activeSite = east.getClient().describeNamespace().getNamespace().getActiveSite();
+    String signal = sendSignal(scenario.getSite(activeSite), "restored");
+
+    westBackup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+    west.getClient().failOverGracefully();
+
+    assertThat(getSignals(west)).containsExactly(signal);
   }
 
   /** Returns the backup of east. */

@@ -2,6 +2,8 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
@@ -12,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -68,22 +71,7 @@ class ShownTailTest extends ThreeSiteFixture {
 
   @Test
   void forcedFailoverIsAbortedIfTheCatchUpOfItsTargetEndsWithoutATail() {
-    startReplicated(AWAIT_RELEASE);
-    east.killNodes();
-    central.getClient().failOverByForce();
-    scenario.runFor(SETTLING_TIME);
-    NetworkFault hold = central.holdReplication();
-    String first = sendSignal(central, "first");
-    west.killNodes();
-    west.startNodes();
-    scenario.runFor(Duration.ofSeconds(8));
-    // East cannot reach the global leader, so it refuses the request for its tail at once.
-    scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "central"));
-    east.startNodes();
-    scenario.runFor(Duration.ofSeconds(8));
-    assertThat(west.getClient().describeNamespace().getRecoveringPartitionCount()).isPositive();
-    // The catch-up ends during the revocation. An activation at west would then wait for east.
-    scenario.getScheduler().schedule(Duration.ofMillis(300), hold::heal);
+    String first = scheduleEndOfCatchUp();
 
     ApiException error =
         catchApiException(
@@ -99,6 +87,35 @@ class ShownTailTest extends ThreeSiteFixture {
     assertThat(error).hasMessageContaining("only an unreachable site has");
     String second = sendSignal(central, "second");
     assertThat(getSignals(central)).containsExactly(first, second);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A target that does not answer the second check is selected",
+      withExceptions = AssertionError.class)
+  void forcedFailoverIsAbortedIfSuchATargetIsSilentAfterTheRevocation() {
+    scheduleEndOfCatchUp();
+    ByteString statusMethodId = UpgradeRecoveryTest.encodeMethodId("replication.status");
+    long silenceStartNanos =
+        scenario.getScheduler().getNowNanos() + Duration.ofSeconds(3).toNanos();
+    scenario
+        .getNetwork()
+        .dropMatchingFrames(
+            Route.matchOneWay("central", "west"),
+            frame ->
+                scenario.getScheduler().getNowNanos() > silenceStartNanos
+                    && frame.substring(1).startsWith(statusMethodId));
+
+    central
+        .getClient()
+        .getChannel()
+        .sendCall(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover("west", true),
+            SETTLING_TIME);
+    scenario.runFor(SETTLING_TIME.multipliedBy(2));
+
+    assertThat(west.getClient().describeNamespace().getAwaitedSitesList()).isEmpty();
   }
 
   @Test
@@ -163,5 +180,27 @@ class ShownTailTest extends ThreeSiteFixture {
     west.startNodes();
     scenario.runFor(SETTLING_TIME);
     return stranded;
+  }
+
+  /** Returns the signal that west lacks until then. */
+  @CanIgnoreReturnValue
+  private String scheduleEndOfCatchUp() {
+    startReplicated(AWAIT_RELEASE);
+    east.killNodes();
+    central.getClient().failOverByForce();
+    scenario.runFor(SETTLING_TIME);
+    NetworkFault hold = central.holdReplication();
+    String first = sendSignal(central, "first");
+    west.killNodes();
+    west.startNodes();
+    scenario.runFor(Duration.ofSeconds(8));
+    // East cannot reach the global leader, so it refuses the request for its tail at once.
+    scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "central"));
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(8));
+    assertThat(west.getClient().describeNamespace().getRecoveringPartitionCount()).isPositive();
+    // The catch-up ends during the revocation. An activation at west would then wait for east.
+    scenario.getScheduler().schedule(Duration.ofMillis(300), hold::heal);
+    return first;
   }
 }
