@@ -14,4 +14,14 @@ The ranges of a step's cost overlap. The host disturbed one run of the new code.
 A child costs two round trips to the nearest standby, 40 ms each: one confirms the parent's command, and one the child's close. That is the price of
 [confirmed messages](bugs/branches-8-signal-repeated-after-continue-as-new.md). It was kept, because without it a signal between workflows can arrive twice.
 
+## The later fixes
+
+The first load ran again in the same way, with commit 2cb58dd0. The host was overcommitted: the virtual cores waited 26 to 500 s in each run of about 50 s,
+so the runs show no difference, and would hide a small one.
+
+| Figure | 0.2.0 | 2cb58dd0 |
+| --- | --- | --- |
+| CPU of the active site per step | 771 µs (717 to 828) | 790 µs (742 to 879) |
+| Step latency, p50 | 19.3 ms (15.8 to 22.2) | 15.0 ms (10.8 to 73.3) |
+
 Not measured: the second sync of a group's [only replica](bugs/x19-last-batch-of-only-replica.md).
