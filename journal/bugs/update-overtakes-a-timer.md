@@ -14,6 +14,8 @@
 - **Regression (ad-3),** found by an independent tester (a model). An input waited for the timers of a polling loop while its own deadline, another timer, fired.
   Nothing waits now while the run has a timer that the losing branch had not handled, or for one within a minute of the run's timeout:
   `inputDoesNotWaitForATimerWhileItsDeadlineIsPending` and `updateDoesNotWaitForATimerShortlyBeforeTheRunTimesOut`.
+- **Regression (ag-1),** found by another independent tester (a model). Activities beside a timer loop went on during the wait, so 12 new steps ran after an acknowledged cancellation.
+  Nothing waits now while the run has a pending activity, child or request, or after a marker: `cancelDoesNotWaitForATimerWhileTheWinnerRunsOtherSteps`.
 - **Remains.** In those cases the input still overtakes the timer, and so it does if a duration differs between the branches, as for a sleep until a fixed time.
   The server cannot see a deadline that workflow code compares with the clock, or that another workflow keeps. The wait can use up such a deadline, as a later tail would.
   A run that began on the losing branch has another ID on the winner, and is not compared (ad-4, found by the same tester). `InputAfterStepsTest` has expected failures for that and for a second timer.

@@ -26,6 +26,9 @@ import java.util.Set;
  * ended a timer differently. Timers are matched by position and duration, because an SDK can derive
  * their IDs from event IDs. Each lost timer is awaited once, and the tasks that can start one are
  * counted, so the wait ends.
+ *
+ * <p>The winner must not run past the input meanwhile. So nothing waits while an activity, a child
+ * or a request is pending, or after a marker, which can be a local activity.
  */
 public final class LostTimerWait {
   /** The time that remains for the tasks that handle the last timer and the input. */
@@ -83,6 +86,7 @@ public final class LostTimerWait {
     return HeldInputs.isUpdateOrCancel(input)
         && Runs.isOpen(run)
         && InputIds.isForRun(input.getReceipt(), run)
+        && run.getActivitiesCount() + run.getChildrenCount() + run.getExternalRequestsCount() == 0
         && (run.hasWorkflowTask() || run.getTimersCount() > 0);
   }
 
@@ -144,6 +148,7 @@ public final class LostTimerWait {
               winner.getKey(event.getTimerFiredEventAttributes().getStartedEventId()));
       case TIMER_CANCELED_EVENT_ATTRIBUTES ->
           isAwaited(event.getTimerCanceledEventAttributes().getStartedEventId());
+      case MARKER_RECORDED_EVENT_ATTRIBUTES -> true;
       default -> false;
     };
   }

@@ -258,6 +258,25 @@ class InputAfterStepsTest extends HeldInputFixture {
     assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_PENDING);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"activity", "child", "marker"})
+  void cancelDoesNotWaitForATimerWhileTheWinnerRunsOtherSteps(String stepKind) {
+    Command.Builder marker =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER);
+    marker.getRecordMarkerCommandAttributesBuilder().setMarkerName("core_local_activity");
+    Command step =
+        switch (stepKind) {
+          case "activity" -> CHARGE;
+          case "child" -> createChildStart("leg", "x").build();
+          default -> marker.build();
+        };
+    strandInputAfterTimers(/* isUpdate= */ false, 3);
+
+    completeTask(central, pollWorkflowTask(central), createTimer(3), step);
+
+    assertThat(readInputOutcome()).isEqualTo(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
   @Test
   void updateDoesNotWaitForATimerOfAnotherDuration() {
     strandInputAfterTimers(/* isUpdate= */ true, 3);
