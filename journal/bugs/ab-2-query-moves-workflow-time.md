@@ -11,4 +11,5 @@
 - **Test:** `QueryTaskTest.speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows`
 - **Simulator:** Its invariants accept a transient event with exactly these values (`TransientEvents.backdate`).
 - **Cost:** One more read of the history for such a query. One whose worker sends commands times out if the lag outlasts it.
-- **Remains:** The history length is an event ID, so that worker sees a length that is higher by 3 in the previous task.
+- **Remains:** The history length is an event ID, so the query's answer can come from a length that is higher by 3. The run cannot: the server refuses every
+  completion of such a task after it has taken the answers, which evicts the run at the cost of a replay and a warning in the worker's log.

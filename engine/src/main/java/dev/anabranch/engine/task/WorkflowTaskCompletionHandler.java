@@ -58,13 +58,19 @@ public final class WorkflowTaskCompletionHandler {
    */
   private static boolean repeatsPreviousTask(
       RunState run, RespondWorkflowTaskCompletedRequest request) {
+    return resemblesHeartbeat(run, request)
+        && (request.getCommandsCount() > 0 || request.getForceCreateNewWorkflowTask());
+  }
+
+  /** Returns whether the started task delivered only queries, and follows a Completed event. */
+  public static boolean resemblesHeartbeat(
+      RunState run, RespondWorkflowTaskCompletedRequest request) {
     PendingWorkflowTask task = run.getWorkflowTask();
     return WorkflowTaskScheduler.isTransient(task)
         && task.getAttempt() == 1
         && run.getNextEventId() == run.getPreviousStartedEventId() + 2
         && Updates.getDeliveredUpdateIds(run).isEmpty()
-        && request.getMessagesCount() == 0
-        && (request.getCommandsCount() > 0 || request.getForceCreateNewWorkflowTask());
+        && request.getMessagesCount() == 0;
   }
 
   /** The error makes the worker evict the run. A query that still waits asks for another task. */

@@ -96,17 +96,25 @@ final class WorkflowTaskHandlers {
     }
     // A worker at another site keeps the run only to finish a local activity.
     boolean keepsRun = !call.isRelayed() || request.getForceCreateNewWorkflowTask();
+    // Core replays such a task and the previous one as one, and must not continue from that state.
+    boolean mustEvict =
+        WorkflowTaskCompletionHandler.resemblesHeartbeat(update.getDecision().getRun(), request);
     WorkflowTaskCompletion completion =
         WorkflowTaskCompletionHandler.handleCompletion(
             update.getDecision(),
             token,
-            keepsRun ? request : request.toBuilder().clearStickyAttributes().build());
+            keepsRun && !mustEvict ? request : request.toBuilder().clearStickyAttributes().build());
     ApiException rejection = completion.rejection();
     if (rejection != null) {
       call.ignorePollers();
       return CompletableFuture.failedFuture(rejection);
     }
     call.getQueries().answerQueries(update, request.getQueryResultsMap());
+    if (mustEvict) {
+      call.ignorePollers();
+      return CompletableFuture.failedFuture(
+          Errors.createNotFound("Workflow task not found: its queries are answered, and it is discarded."));
+    }
     var response =
         RespondWorkflowTaskCompletedResponse.newBuilder()
             .setResetHistoryEventId(completion.resetHistoryEventId());

@@ -244,7 +244,22 @@ class QueryTaskTest {
     assertThat(listStartsOfAQueryTaskUnderLag().getLast().getEventId()).isEqualTo(3);
   }
 
+  @Test
+  void completionOfAQueryTaskThatFollowsACompletionIsRefusedSoThatItsWorkerEvictsTheRun() {
+    var completion = worker.createCompletion(pollQueryTaskUnderLag());
+
+    assertThatThrownBy(() -> worker.completeTask(completion))
+        .hasMessageContaining("its queries are answered");
+    assertThat(client.getHistory(WORKFLOW_ID, "")).hasSize(4);
+  }
+
   private List<HistoryEvent> listStartsOfAQueryTaskUnderLag() {
+    return pollQueryTaskUnderLag().getHistory().getEventsList().stream()
+        .filter(HistoryEvent::hasWorkflowTaskStartedEventAttributes)
+        .toList();
+  }
+
+  private PollWorkflowTaskQueueResponse pollQueryTaskUnderLag() {
     scenario.getSite("east").holdReplication();
     worker.scheduleActivities(WORKFLOW_ID, List.of());
     scenario.runFor(Duration.ofSeconds(5));
@@ -261,9 +276,7 @@ class QueryTaskTest {
 
     Futures.logUnexpectedFailure(startQuery(client));
 
-    return scenario.getScheduler().awaitResult(task).getHistory().getEventsList().stream()
-        .filter(HistoryEvent::hasWorkflowTaskStartedEventAttributes)
-        .toList();
+    return scenario.getScheduler().awaitResult(task);
   }
 
   @Test
