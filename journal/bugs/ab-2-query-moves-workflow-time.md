@@ -9,7 +9,7 @@
   then failed its replay. A completion with commands is now refused, so the worker evicts the run, and that query waits for confirmation
   (`QueryOnlyTaskTest.isDiscardedAndRefusedIfItHasCommands`).
 - **Test:** `QueryTaskTest.speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows`
-- **Simulator:** Its invariants accept a transient event with exactly these values (`TransientEvents.backdate`).
+- **Simulator:** Its invariants require exactly these values in a query task, and the recorded ones in any other (`TransientEvents.backdate`).
 - **Cost:** One more read of the history for such a query. One whose worker sends commands times out if the lag outlasts it.
 - **Remains:** The history length is an event ID, so the query's answer can come from a length that is higher by 3. The run cannot: the server refuses every
   completion of such a task after it has taken the answers, which evicts the run at the cost of a replay and a warning in the worker's log.

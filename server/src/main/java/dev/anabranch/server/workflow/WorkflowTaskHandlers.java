@@ -113,7 +113,8 @@ final class WorkflowTaskHandlers {
     if (mustEvict) {
       call.ignorePollers();
       return CompletableFuture.failedFuture(
-          Errors.createNotFound("Workflow task not found: its queries are answered, and it is discarded."));
+          Errors.createNotFound(
+              "Workflow task not found: its queries are answered, and it is discarded."));
     }
     var response =
         RespondWorkflowTaskCompletedResponse.newBuilder()

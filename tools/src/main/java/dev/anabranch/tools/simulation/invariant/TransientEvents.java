@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.invariant;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.List;
 
 /** Recognizes the events of a workflow task that workers see before they are stored, if ever. */
@@ -13,15 +14,22 @@ final class TransientEvents {
    * Removes trailing events that follow {@code lastStoredEvent} as transient ones on some branch.
    */
   static List<HistoryEvent> removeTransientSuffix(
-      RunEvent lastStoredEvent, List<HistoryEvent> events) {
+      RunEvent lastStoredEvent, List<HistoryEvent> events, boolean isQueryTask) {
     int eventCount = events.size();
-    while (eventCount > 0 && isTransient(lastStoredEvent, events.get(eventCount - 1))) {
+    while (eventCount > 0
+        && isTransient(lastStoredEvent, events.get(eventCount - 1), isQueryTask)) {
       eventCount--;
     }
     return events.subList(0, eventCount);
   }
 
-  private static boolean isTransient(RunEvent lastStoredEvent, HistoryEvent event) {
+  /** A transient first attempt without updates only carries queries. */
+  static boolean isQueryTask(PollWorkflowTaskQueueResponse task) {
+    return task.getAttempt() == 1 && task.getMessagesCount() == 0;
+  }
+
+  private static boolean isTransient(
+      RunEvent lastStoredEvent, HistoryEvent event, boolean isQueryTask) {
     boolean isTaskEvent =
         event.hasWorkflowTaskScheduledEventAttributes()
             || event.hasWorkflowTaskStartedEventAttributes();
@@ -35,9 +43,8 @@ final class TransientEvents {
         .filter(TransitionRecord::hasTransientEvent)
         .map(TransitionRecord::getTransientEvent)
         .filter(recorded -> recorded.getEventId() == event.getEventId())
-        .anyMatch(
-            recorded ->
-                recorded.equals(event) || backdate(lastStoredEvent, recorded).equals(event));
+        .map(recorded -> isQueryTask ? backdate(lastStoredEvent, recorded) : recorded)
+        .anyMatch(event::equals);
   }
 
   /** A query task that directly follows a completed task has the values of that task's start. */
