@@ -96,8 +96,11 @@ final class ReplicaReader {
                       }
                       var current = active.get().getWorkflowExecutionInfo().getExecution();
                       var named = request.toBuilder().setExecution(current).build();
+                      // The named run can be an earlier one on a local branch that has lost.
                       return readRun(
-                          WorkflowMethods.DESCRIBE, key, current.getRunId(), named, context);
+                              WorkflowMethods.DESCRIBE, key, current.getRunId(), named, context)
+                          .thenCompose(
+                              _ -> readRun(WorkflowMethods.DESCRIBE, key, runId, request, context));
                     }));
   }
 
