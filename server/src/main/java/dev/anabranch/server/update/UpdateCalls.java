@@ -66,8 +66,8 @@ public final class UpdateCalls {
   private final NodeClock clock;
 
   /**
-   * Hashes of the updates whose last call at this node ended before their wait stage. SDKs repeat
-   * those.
+   * Hashes of the updates that this node has admitted, and has not seen reach their wait stage. SDKs
+   * repeat those. The value is true once a reply has shown that the update is stored.
    */
   private final Map<Long, Boolean> admittedUpdates =
       Collections.synchronizedMap(BoundedMap.createFifoMap(MAX_ADMITTED_COUNT));
@@ -162,7 +162,7 @@ public final class UpdateCalls {
         callContext ->
             (admittedUpdates.containsKey(keyHash)
                     ? repeatCall(callContext, repeatContext -> call.apply(repeatContext, true))
-                    : call.apply(callContext, false))
+                    : recordAdmission(keyHash, call.apply(callContext, false)))
                 .thenApply(
                     response -> {
                       admittedUpdates.remove(keyHash);
@@ -172,6 +172,22 @@ public final class UpdateCalls {
                       return response;
                     }),
         hasReachedStage);
+  }
+
+  /**
+   * Records the update before {@code firstCall} ends, because a client that loses its connection
+   * repeats the call at once. Only a failure that excludes an effect removes the record.
+   */
+  private <R> CompletableFuture<R> recordAdmission(long keyHash, CompletableFuture<R> firstCall) {
+    admittedUpdates.putIfAbsent(keyHash, false);
+    return firstCall.exceptionallyCompose(
+        failure -> {
+          Code code = ApiException.fromFailure(failure).getCode();
+          if (code != Code.UNAVAILABLE && code != Code.INTERNAL) {
+            admittedUpdates.remove(keyHash, false);
+          }
+          return CompletableFuture.failedFuture(failure);
+        });
   }
 
   /**
@@ -204,7 +220,7 @@ public final class UpdateCalls {
             });
   }
 
-  /** The first call has admitted the update, so a refusal must not claim that it had no effect. */
+  /** The first call can have stored the update, so a refusal must not deny an effect. */
   private <R> CompletableFuture<R> repeatCall(
       CallContext context, Function<CallContext, CompletableFuture<R>> call) {
     return completedFuture(context)

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -76,9 +77,6 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node recognizes a repeat only after it has answered the first call",
-      withExceptions = AssertionError.class)
   void admitsTheRepeatOfAnUpdateWithStartThatItHasNotAnswered() {
     startWaitingWorkflows();
     var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
@@ -91,6 +89,59 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
     scenario.runFor(Duration.ofMillis(200));
 
     assertThat(repeats).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void refusesTheRepeatsOfAnUpdateWithStartThatHadNoEffect() {
+    startWaitingWorkflows();
+    var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    ExecuteMultiOperationRequest request = createUpdateWithStart("waiting-39", "backlogged");
+    var firstCall = sendCall(method, request);
+    completeDelayedTasks();
+    takeGuaranteedStarts();
+
+    var repeats = sendCalls(START_COUNT, method, request);
+    scenario.runFor(Duration.ofMillis(50));
+
+    assertThat(getFailureCode(firstCall)).isEqualTo(Code.ALREADY_EXISTS);
+    assertThat(repeats).allMatch(call -> getFailureCode(call) == Code.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the process that admitted an update recognizes its repeat",
+      withExceptions = AssertionError.class)
+  void admitsTheRepeatOfAnUpdateWithStartAfterARestart() {
+    var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    ExecuteMultiOperationRequest request = createUpdateWithStart("admitted", "backlogged");
+    scenario.getScheduler().awaitResult(east.getClient().getChannel().call(method, request, Duration.ofMinutes(1)));
+    east.killNodes();
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+    startWaitingWorkflows();
+    completeDelayedTasks();
+    takeGuaranteedStarts();
+
+    var repeat = sendCall(method, request);
+    scenario.runFor(Duration.ofMillis(200));
+
+    assertThat(repeat).isNotCompletedExceptionally();
+  }
+
+  /** Uses up the 5 starts per second that a node admits whatever the delay. */
+  private void takeGuaranteedStarts() {
+    var otherStarts =
+        IntStream.range(0, START_COUNT)
+            .mapToObj(index -> sendStart(StartKind.WORKFLOW, "other-" + index, "backlogged"))
+            .toList();
+    scenario.runFor(Duration.ofMillis(50));
+    checkState(
+        otherStarts.stream().anyMatch(CompletableFuture::isCompletedExceptionally),
+        "The backlog has refused no start");
+  }
+
+  private static Code getFailureCode(CompletableFuture<?> call) {
+    return ApiException.fromFailure(call.exceptionNow()).getCode();
   }
 
   private void startWaitingWorkflows() {
@@ -125,7 +176,7 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
     scenario.runFor(Duration.ofMillis(200));
     return calls.stream()
         .filter(CompletableFuture::isCompletedExceptionally)
-        .map(call -> ApiException.fromFailure(call.exceptionNow()).getCode())
+        .map(BacklogAdmissionScenarioTest::getFailureCode)
         .toList();
   }
 
