@@ -66,8 +66,8 @@ public final class UpdateCalls {
   private final NodeClock clock;
 
   /**
-   * Hashes of the updates that this node has admitted, and has not seen reach their wait stage. SDKs
-   * repeat those. The value is true once a reply has shown that the update is stored.
+   * Hashes of the updates that this node has admitted, and has not seen reach their wait stage.
+   * SDKs repeat those. The value is true once a reply has shown that the update is stored.
    */
   private final Map<Long, Boolean> admittedUpdates =
       Collections.synchronizedMap(BoundedMap.createFifoMap(MAX_ADMITTED_COUNT));

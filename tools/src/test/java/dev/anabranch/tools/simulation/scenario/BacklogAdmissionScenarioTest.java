@@ -114,7 +114,9 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
   void admitsTheRepeatOfAnUpdateWithStartAfterARestart() {
     var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
     ExecuteMultiOperationRequest request = createUpdateWithStart("admitted", "backlogged");
-    scenario.getScheduler().awaitResult(east.getClient().getChannel().call(method, request, Duration.ofMinutes(1)));
+    scenario
+        .getScheduler()
+        .awaitResult(east.getClient().getChannel().call(method, request, Duration.ofMinutes(1)));
     east.killNodes();
     east.startNodes();
     scenario.runFor(Duration.ofSeconds(30));
