@@ -16,7 +16,6 @@ import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
-import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.update.v1.UpdateRef;
@@ -278,8 +277,7 @@ final class UpdateHandlers {
         && (isRepeatedStart
             || !StartHandler.terminatesOpenRun(start)
             || Updates.findCompletedUpdate(run, getUpdateId(update)) != null)) {
-      PendingUpdate pending = Updates.findPendingUpdate(run, getUpdateId(update));
-      if (Runs.isOpen(run) || pending == null || isRepeatedStart) {
+      if (Runs.isOpen(run) || Updates.hasAccepted(run, getUpdateId(update)) || isRepeatedStart) {
         UpdateHandler.renewAdmission(decision, getUpdateId(update));
         return StartResult.fromRun(run, isRepeatedStart);
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.protobuf.Any;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
@@ -20,6 +21,8 @@ import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.errordetails.v1.WorkflowExecutionAlreadyStartedFailure;
+import io.temporal.api.protocol.v1.Message;
+import io.temporal.api.update.v1.Acceptance;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -137,6 +140,46 @@ class RepeatedUpdateTest {
 
     assertThat(east.listRuns()).hasSize(1);
     assertThat(response.getResponses(1).getUpdateWorkflow().getOutcome()).isEqualTo(outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedUpdateWithStartStartsNoRunIfTheClosedRunAcceptedIt(boolean hasSameRequestId) {
+    ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+    east.startWorkflow(WORKFLOW_ID);
+    var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request.addOperationsBuilder().setStartWorkflow(createStartOfExistingRun());
+    request.addOperationsBuilder().setUpdateWorkflow(update);
+    var firstAttempt = east.getChannel().call(method, request.build(), CALL_TIMEOUT);
+    scenario.runFor(Duration.ofMillis(100));
+    PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    Message message = task.getMessages(0);
+    Acceptance acceptance =
+        Acceptance.newBuilder()
+            .setAcceptedRequestMessageId(message.getId())
+            .setAcceptedRequestSequencingEventId(message.getEventId())
+            .setAcceptedRequest(update.getRequest())
+            .build();
+    worker.completeTask(
+        worker
+            .createCompletion(task)
+            .addMessages(
+                Message.newBuilder()
+                    .setId("acceptance")
+                    .setProtocolInstanceId(message.getProtocolInstanceId())
+                    .setBody(Any.pack(acceptance))));
+    east.terminateWorkflow(WORKFLOW_ID);
+    var expected =
+        scenario.getScheduler().awaitResult(firstAttempt).getResponses(1).getUpdateWorkflow();
+    if (!hasSameRequestId) {
+      request.getOperationsBuilder(0).getStartWorkflowBuilder().setRequestId("repeat");
+    }
+
+    var response = east.call(method, request.build());
+
+    assertThat(east.listRuns().size()).isOne();
+    assertThat(response.getResponses(1).getUpdateWorkflow()).isEqualTo(expected);
   }
 
   @Test
