@@ -8,3 +8,4 @@
 - **Rejected on paper.** Refusing updates without a lease: the refusal could follow an attempt that was stored.
 - **Test.** `ForwardedReadCasesTest.lastSiteDescribesAScheduleAndABatch` and `descriptionOfAnIsolatedSiteIsWrittenBackOnlyIfItIsCurrent`.
 - **Cost.** An update that reaches another node than its description, through an HTTP/2 proxy, can write an isolated site's outdated description back.
+- **Later:** The replica's description of a schedule, and its token, [were removed](outdated-schedule-written-back.md).

@@ -8,3 +8,4 @@
 - **Remains:** Two callers that share one connection still share the exemption.
 - **Why it stays (on paper):** An SDK's update has no token, so a node that did not serve the description cannot tell it from a deliberate edit. The complete fixes are to
   refuse every update without a token, which is every SDK's, or every description without a lease, which is m-2 again.
+- **Later:** The replica's description of a schedule, and its token, [were removed](outdated-schedule-written-back.md).

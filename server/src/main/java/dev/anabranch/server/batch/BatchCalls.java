@@ -7,7 +7,6 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
-import dev.anabranch.server.frontend.WorkflowRouter.Description;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
@@ -81,13 +80,11 @@ public final class BatchCalls {
     api.register(
         WorkflowServiceGrpc.getDescribeBatchOperationMethod(),
         (request, context) ->
-            router
-                .readDescription(
-                    DESCRIBE,
-                    resolveBatch(request.getNamespace(), request.getJobId()),
-                    request,
-                    context)
-                .thenApply(Description::response));
+            router.readDescription(
+                DESCRIBE,
+                resolveBatch(request.getNamespace(), request.getJobId()),
+                request,
+                context));
     api.register(
         WorkflowServiceGrpc.getListBatchOperationsMethod(), (request, _) -> listBatches(request));
   }

@@ -181,14 +181,12 @@ public final class WorkflowRouter {
    * Serves the {@code FORWARDED_READ} {@code method}. A site in a minority uses its replica,
    * because it can be the last one. It cannot tell that something is missing.
    */
-  public <Q extends Message, R extends Message> CompletableFuture<Description<R>> readDescription(
+  public <Q extends Message, R extends Message> CompletableFuture<R> readDescription(
       WorkflowMethod<Q, R> method, WorkflowKey key, Q request, CallContext context) {
     if (!forwardsWrites(key, context) || !siteSelector.isInMinority(key.namespaceId())) {
-      return callWorkflow(method, key, request, context)
-          .thenApply(response -> new Description<>(response, /* isFallback= */ false));
+      return callWorkflow(method, key, request, context);
     }
     return callWorkflow(method.withKind(CallKind.READ), key, request, context)
-        .thenApply(response -> new Description<>(response, /* isFallback= */ true))
         .exceptionallyCompose(
             failure -> {
               ApiException error = ApiException.fromFailure(failure);
@@ -199,9 +197,6 @@ public final class WorkflowRouter {
                   : error;
             });
   }
-
-  /** {@code isFallback} is true if the replica has answered in place of the active site. */
-  public record Description<R>(R response, boolean isFallback) {}
 
   /** Returns whether this site can have relayed the caller's writes, now or before a failover. */
   boolean forwardsWrites(WorkflowKey key, CallContext context) {

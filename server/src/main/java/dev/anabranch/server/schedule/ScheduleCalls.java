@@ -12,7 +12,6 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
-import dev.anabranch.server.frontend.WorkflowRouter.Description;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
@@ -73,7 +72,6 @@ public final class ScheduleCalls {
   private final ServerCalls calls;
   private final NodeClock clock;
   private final CloseConfirmations confirmations;
-  private final FallbackTokens fallbackTokens;
 
   /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
   public ScheduleCalls(
@@ -86,7 +84,6 @@ public final class ScheduleCalls {
     this.router = workflowApi.getRouter();
     this.calls = calls;
     this.clock = clock;
-    this.fallbackTokens = new FallbackTokens(clock);
     this.confirmations = new CloseConfirmations(directory, workflowApi, calls, confirmsCloses);
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
     endpoint.register(CREATE, ScheduleHandlers::createSchedule);
@@ -140,33 +137,17 @@ public final class ScheduleCalls {
     if (request.hasSearchAttributes()) {
       validated.setSearchAttributes(validateAttributes(namespace, request.getSearchAttributes()));
     }
-    WorkflowKey key = resolveSchedule(request.getNamespace(), request.getScheduleId());
-    if (request.getConflictToken().isEmpty()) {
-      validated.setConflictToken(fallbackTokens.getToken(key, context.getClientAddress()));
-    }
-    return router
-        .callWorkflow(UPDATE, key, validated.build(), context)
-        .thenApply(
-            response -> {
-              fallbackTokens.exemptClient(key, context.getClientAddress());
-              return response;
-            });
+    return routeCall(
+        UPDATE, request.getNamespace(), request.getScheduleId(), validated.build(), context);
   }
 
+  /**
+   * An SDK's update writes the description back without its conflict token, through any node. So no
+   * replica answers in place of the active site.
+   */
   private CompletableFuture<DescribeScheduleResponse> describeSchedule(
       DescribeScheduleRequest request, CallContext context) {
-    WorkflowKey key = resolveSchedule(request.getNamespace(), request.getScheduleId());
-    return router
-        .readDescription(DESCRIBE, key, request, context)
-        .thenApply(
-            description -> {
-              if (description.isFallback()) {
-                fallbackTokens.putToken(key, description.response().getConflictToken());
-              } else {
-                fallbackTokens.exemptClient(key, context.getClientAddress());
-              }
-              return description.response();
-            });
+    return routeCall(DESCRIBE, request.getNamespace(), request.getScheduleId(), request, context);
   }
 
   private CompletableFuture<PatchScheduleResponse> patchSchedule(
@@ -184,9 +165,7 @@ public final class ScheduleCalls {
       throw Errors.createInvalidArgument("StartTime and EndTime must be valid times.");
     }
     WorkflowKey key = resolveSchedule(request.getNamespace(), request.getScheduleId());
-    return router
-        .readDescription(LIST_TIMES, key, request, context)
-        .thenApply(Description::response);
+    return router.readDescription(LIST_TIMES, key, request, context);
   }
 
   private CompletableFuture<ListSchedulesResponse> listSchedules(ListSchedulesRequest request) {

@@ -7,7 +7,6 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
-import dev.anabranch.server.frontend.WorkflowRouter.Description;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.store.WorkflowKey;
@@ -74,13 +73,11 @@ public final class StandaloneActivityCalls {
     api.register(
         WorkflowServiceGrpc.getDescribeActivityExecutionMethod(),
         (request, context) ->
-            router
-                .readDescription(
-                    DESCRIBE,
-                    resolveKey(request.getNamespace(), request.getActivityId()),
-                    request,
-                    context)
-                .thenApply(Description::response));
+            router.readDescription(
+                DESCRIBE,
+                resolveKey(request.getNamespace(), request.getActivityId()),
+                request,
+                context));
     api.register(
         WorkflowServiceGrpc.getPollActivityExecutionMethod(),
         (request, context) ->

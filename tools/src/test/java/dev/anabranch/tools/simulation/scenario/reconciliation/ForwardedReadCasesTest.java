@@ -8,6 +8,7 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -67,7 +68,19 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
         .forEach(SimulatedSite::killNodes);
     scenario.runFor(Duration.ofSeconds(30));
 
-    assertThat(describeSchedule(lastSite).hasSchedule()).isTrue();
+    assertThat(catchApiException(() -> describeSchedule(lastSite)).getCode())
+        .isEqualTo(Code.UNAVAILABLE);
+    var localDescription =
+        lastSite
+            .getBalancer()
+            .openChannel(CallHeaders.JAVA_SDK.withoutRedirection())
+            .callWithRetries(
+                WorkflowServiceGrpc.getDescribeScheduleMethod(),
+                DescribeScheduleRequest.newBuilder()
+                    .setNamespace(Scenario.NAMESPACE)
+                    .setScheduleId("nightly")
+                    .build());
+    assertThat(scenario.getScheduler().awaitResult(localDescription).hasSchedule()).isTrue();
     assertThat(describeBatch(lastSite, "recall").getReason()).isEqualTo("test");
     assertThat(catchApiException(() -> describeBatch(lastSite, "not-replicated")).getCode())
         .isEqualTo(Code.UNAVAILABLE);
@@ -75,37 +88,27 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
 
   /** An SDK's update of a schedule writes back the description, including its paused state. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void descriptionOfAnIsolatedSiteIsWrittenBackOnlyIfItIsCurrent(boolean isPausedMeanwhile) {
+  @ValueSource(strings = {"west", "east"})
+  void isolatedSiteDescribesNoOutdatedSchedule(String isolatedSiteName) {
+    SimulatedSite isolatedSite = scenario.getSite(isolatedSiteName);
     createSchedule();
     scenario.awaitReplication();
-    NetworkFault isolation = west.isolate();
+    NetworkFault isolation = isolatedSite.isolate();
     scenario.runFor(Duration.ofSeconds(30));
-    if (isPausedMeanwhile) {
-      east.getClient()
-          .call(
-              WorkflowServiceGrpc.getPatchScheduleMethod(),
-              PatchScheduleRequest.newBuilder()
-                  .setNamespace(Scenario.NAMESPACE)
-                  .setScheduleId("nightly")
-                  .setPatch(SchedulePatch.newBuilder().setPause("audit"))
-                  .build());
+    if (isolatedSite.equals(east)) {
+      west.getClient().failOverByForce();
     }
-    Schedule described = describeSchedule(west).getSchedule();
+    Schedule.Builder paused = describeSchedule(central).getSchedule().toBuilder();
+    paused.getStateBuilder().setPaused(true);
+    updateSchedule(central, paused.build());
+
+    assertThat(catchApiException(() -> describeSchedule(isolatedSite)).getCode())
+        .isEqualTo(Code.UNAVAILABLE);
+
     isolation.heal();
     scenario.runFor(Duration.ofSeconds(10));
-
-    if (isPausedMeanwhile) {
-      assertThat(catchApiException(() -> updateSchedule(west, described)).getCode())
-          .isEqualTo(Code.FAILED_PRECONDITION);
-      updateSchedule(west, describeSchedule(west).getSchedule());
-    } else {
-      updateSchedule(west, described);
-      updateSchedule(west, described);
-    }
-
-    assertThat(describeSchedule(east).getSchedule().getState().getPaused())
-        .isEqualTo(isPausedMeanwhile);
+    updateSchedule(central, describeSchedule(isolatedSite).getSchedule());
+    assertThat(describeSchedule(central).getSchedule().getState().getPaused()).isTrue();
   }
 
   @Test
@@ -294,26 +297,6 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     assertThat(retryError.getCode()).isEqualTo(Code.UNAVAILABLE);
     assertThat(catchApiException(() -> sendSignal(east, "tracking")).getCode())
         .isEqualTo(Code.NOT_FOUND);
-  }
-
-  /** An HTTP/2 proxy can send the two calls of one update to different nodes. */
-  @Test
-  @ExpectedToFail(
-      value = "Only the describing node adds the conflict token",
-      withExceptions = AssertionError.class)
-  void outdatedDescriptionThatIsWrittenBackToAnotherNodeIsRefused() {
-    createSchedule();
-    scenario.awaitReplication();
-    west.isolate();
-    scenario.runFor(Duration.ofSeconds(30));
-    Schedule.Builder paused = describeSchedule(east).getSchedule().toBuilder();
-    paused.getStateBuilder().setPaused(true);
-    updateSchedule(east, paused.build());
-
-    Schedule outdated = describeSchedule(west).getSchedule();
-
-    assertThat(catchApiException(() -> updateSchedule(central, outdated)).getCode())
-        .isEqualTo(Code.FAILED_PRECONDITION);
   }
 
   /** A Core client retries an error for only 10 s, and follows page tokens without a limit. */
