@@ -1,5 +1,8 @@
 package dev.anabranch.server.workflow;
 
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.ApiException;
+import com.google.rpc.Code;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
@@ -48,6 +51,11 @@ public final class LeaderCall {
   private @Nullable RunState sourceRun;
   private @Nullable ActivityType resultType;
   private @Nullable WriteAttempt writeAttempt;
+  private @Nullable NotFoundContext notFoundContext;
+
+  /** What the site knew when a decision threw {@code NOT_FOUND}. A tail can arrive after that. */
+  record NotFoundContext(
+      TransitionId tipId, List<Long> awaitedVersions, boolean canPendingInputOpenRun) {}
 
   LeaderCall(WorkflowLeader leader, WorkflowCall call) {
     this.leader = leader;
@@ -89,7 +97,7 @@ public final class LeaderCall {
       List<String> inputIds, Function<WorkflowTransaction, R> handler) {
     Function<WorkflowTransaction, R> limitedHandler =
         update -> {
-          R result = handler.apply(update);
+          R result = runHandler(update, handler);
           StateSizeLimit.checkGrowth(update.getDecision());
           return result;
         };
@@ -108,6 +116,22 @@ public final class LeaderCall {
               }
               return result;
             });
+  }
+
+  private <R> R runHandler(WorkflowTransaction update, Function<WorkflowTransaction, R> handler) {
+    try {
+      return handler.apply(update);
+    } catch (ApiException error) {
+      if (error.getCode() == Code.NOT_FOUND) {
+        WorkflowState state = update.getDecision().getParentState();
+        notFoundContext =
+            new NotFoundContext(
+                state.getTipId(),
+                getPartition().getWriteGate().listAwaitedVersions(key.namespaceId()),
+                !Runs.isOpen(state.getRun()) && update.mayHavePendingInputs());
+      }
+      throw error;
+    }
   }
 
   /** Like {@link #updateWorkflow}, for a handler that needs only the decision. */
@@ -206,6 +230,10 @@ public final class LeaderCall {
   <R> CompletableFuture<R> runWrite(Message request, Supplier<CompletableFuture<R>> handler) {
     writeAttempt = new WriteAttempt(leader, call, key, request);
     return leader.refusals().runAfterLoad(handler);
+  }
+
+  @Nullable NotFoundContext findNotFoundContext() {
+    return notFoundContext;
   }
 
   @Nullable TransitionId findRefusedTipId() {

@@ -1,5 +1,8 @@
 package dev.anabranch.server.workflow;
 
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.frontend.RetryAtClient;
+import dev.anabranch.server.workflow.LeaderCall.NotFoundContext;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
@@ -49,7 +52,7 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
   <R> CompletableFuture<R> checkActivityReport(TaskToken token, Throwable failure) {
     Partition partition = call.getPartition();
     if (ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND
-        || !partition.getWriteGate().hasOpenLagWindow(call.getKey().namespaceId())) {
+        || listAwaitedVersions().isEmpty()) {
       return CompletableFuture.failedFuture(failure);
     }
     return partition
@@ -58,6 +61,7 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
             snapshot ->
                 token.hasStartTransitionId()
                         && snapshot.getBranch().contains(token.getStartTransitionId())
+                        && !TransitionIds.isAfter(token.getStartTransitionId(), getRefusedTipId(snapshot))
                     ? CompletableFuture.failedFuture(failure)
                     : checkRefusal(failure));
   }
@@ -69,12 +73,22 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
     String namespaceId = call.getKey().namespaceId();
     boolean isRefusal = error.getCode() == Code.NOT_FOUND || error.getCode() == Code.ALREADY_EXISTS;
     // A schedule or a batch operation sends no second request, and must not wait for a lost site.
-    if (!isRefusal
-        || call.isServerCall()
-        || !partition.getWriteGate().hasOpenLagWindow(namespaceId)) {
+    if (!isRefusal || call.isServerCall()) {
       return CompletableFuture.failedFuture(failure);
     }
-    List<Long> awaitedVersions = partition.getWriteGate().listAwaitedVersions(namespaceId);
+    NotFoundContext context = call.findNotFoundContext();
+    if (context != null && context.canPendingInputOpenRun() && isChainRequest()) {
+      return CompletableFuture.failedFuture(
+          new ApiException(
+              Code.UNAVAILABLE,
+              "Workflow %s has no open run, and inputs that can start one await their re-injection."
+                  .formatted(call.getKey().workflowId()),
+              RetryAtClient.getDefaultInstance()));
+    }
+    List<Long> awaitedVersions = listAwaitedVersions();
+    if (awaitedVersions.isEmpty()) {
+      return CompletableFuture.failedFuture(failure);
+    }
     return partition
         .readWorkflow(call.getKey())
         .thenCompose(snapshot -> isOutcomeUnknown(error, snapshot, awaitedVersions))
@@ -89,6 +103,19 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
                     isDefinite ? failure : errors.createUnknownOutcomeError(namespaceId, error)));
   }
 
+  /** Returns the versions whose lag windows were open at the refusal. */
+  private List<Long> listAwaitedVersions() {
+    NotFoundContext context = call.findNotFoundContext();
+    return context == null
+        ? call.getPartition().getWriteGate().listAwaitedVersions(call.getKey().namespaceId())
+        : context.awaitedVersions();
+  }
+
+  private TransitionId getRefusedTipId(WorkflowSnapshot snapshot) {
+    NotFoundContext context = call.findNotFoundContext();
+    return context == null ? snapshot.state().getTipId() : context.tipId();
+  }
+
   /**
    * The tail can hold the start of any workflow ID, so no target is known to be missing. That
    * delays every call to a missing workflow, and therefore lasts only while SDKs retry.
@@ -97,10 +124,10 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
       ApiException error, WorkflowSnapshot snapshot, List<Long> awaitedVersions) {
     String namespaceId = call.getKey().namespaceId();
     boolean canBeReinjected = canBeReinjected(snapshot.state().getRun());
-    long tipVersion = snapshot.state().getTipId().getFailoverVersion();
+    long tipVersion = getRefusedTipId(snapshot).getFailoverVersion();
     boolean canTailWin = awaitedVersions.stream().anyMatch(version -> tipVersion <= version);
     if (error.getCode() == Code.NOT_FOUND
-        && (canBeReinjected || canTailWin)
+        && (canBeReinjected || isChainRequest() || canTailWin)
         && errors.isInRetryPeriod(namespaceId, LagWindowErrors.SDK_RETRY_PERIOD)) {
       return completedFuture(true);
     }
@@ -114,15 +141,18 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
 
   /** A signal moves to any later run. Other inputs need their chain of runs to be open (R7). */
   private boolean canBeReinjected(RunState currentRun) {
-    return switch (request) {
-      case SignalWorkflowExecutionRequest _, SignalWithStartWorkflowExecutionRequest _ -> true;
-      case RequestCancelWorkflowExecutionRequest _,
-          TerminateWorkflowExecutionRequest _,
-          UpdateWorkflowExecutionRequest _,
-          PollWorkflowExecutionUpdateRequest _ ->
-          Runs.isOpen(currentRun) || ReinjectionHandler.canReopen(currentRun);
-      default -> false;
-    };
+    return request instanceof SignalWorkflowExecutionRequest
+        || request instanceof SignalWithStartWorkflowExecutionRequest
+        || (isChainRequest()
+            && (Runs.isOpen(currentRun) || ReinjectionHandler.canReopen(currentRun)));
+  }
+
+  /** Such a request also reaches a chain that a re-injected signal-with-start starts again. */
+  private boolean isChainRequest() {
+    return request instanceof RequestCancelWorkflowExecutionRequest
+        || request instanceof TerminateWorkflowExecutionRequest
+        || request instanceof UpdateWorkflowExecutionRequest
+        || request instanceof PollWorkflowExecutionUpdateRequest;
   }
 
   /** Returns whether an earlier site is known to have had an open run where its stored log ends. */

@@ -1,5 +1,11 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
+import java.util.concurrent.CompletableFuture;
+import io.grpc.MethodDescriptor;
+import com.google.protobuf.Message;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
@@ -68,6 +74,96 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void resultOfAStrandedActivityIsRefusedOnlyOnceItsBranchHasLost(boolean isById, boolean forks) {
+    ByteString token = startStrandedActivity();
+    west.getClient().failOverByForce();
+    if (forks) {
+      west.getClient().startWorkflow(WORKFLOW_ID);
+    }
+    Runnable report = isById ? this::completeActivityById : () -> completeActivity(token);
+
+    assertThat(catchApiException(report).getCode())
+        .isEqualTo(forks ? Code.NOT_FOUND : Code.UNAVAILABLE);
+
+    if (!forks) {
+      scenario.healFaults();
+      scenario.runFor(Duration.ofSeconds(5));
+      report.run();
+      assertThat(getEvents(west, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)).hasSize(1);
+    }
+  }
+
+  @Test
+  void resultOfAStrandedActivityIsNotRefusedIfTheTailArrivesDuringTheCall() {
+    ByteString token = startStrandedActivity();
+    west.getClient().failOverByForce();
+    BackgroundTaskHold read =
+        west.getNodes().getFirst().getMachine().holdBackgroundTask("ActivityHandlers");
+    CompletableFuture<Code> code =
+        sendCall(
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
+            RespondActivityTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(token)
+                .build());
+    scenario.waitUntil("the search for a stored result", read::hasTask);
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(2));
+    read.releaseTask();
+
+    assertThat(scenario.getScheduler().awaitResult(code)).isEqualTo(Code.UNAVAILABLE);
+    completeActivity(token);
+    assertThat(getEvents(west, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void terminationOfARunThatAStrandedSignalStartsIsNotRefused(boolean hasTailArrived) {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    // The input is too large for the cache of pending inputs, so their re-injection needs a read.
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+            requests.createSignalWithStart(
+                WORKFLOW_ID, TextPayloads.encodeText("x".repeat(4096)), "open"));
+    var termination = requests.createTerminate(WORKFLOW_ID).toBuilder().setReason("recall").build();
+    east.getClient().call(getTerminateWorkflowExecutionMethod(), termination);
+    west.getClient().failOverByForce();
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    BackgroundTaskHold read =
+        west.getNodes().getFirst().getMachine().holdBackgroundTask("PendingInputs");
+    if (hasTailArrived) {
+      scenario.healFaults();
+      scenario.runFor(Duration.ofSeconds(5));
+    }
+
+    Code code =
+        scenario
+            .getScheduler()
+            .awaitResult(sendCall(getTerminateWorkflowExecutionMethod(), termination));
+
+    scenario.healFaults();
+    scenario.waitUntil("the read of the pending inputs", read::hasTask);
+    read.releaseTask();
+    finishScenario();
+    assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED))
+        .extracting(event -> event.getWorkflowExecutionTerminatedEventAttributes().getReason())
+        .containsExactly("recall");
+    assertThat(code).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  private <Q extends Message, R extends Message> CompletableFuture<Code> sendCall(
+      MethodDescriptor<Q, R> method, Q request) {
+    return west.getClient()
+        .getChannel()
+        .call(method, request, Duration.ofSeconds(30))
+        .handle(
+            (_, failure) -> failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
+  }
+
+  private ByteString startStrandedActivity() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID);
     var completion =
@@ -85,22 +181,7 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
         .setName("clear");
     east.getClient()
         .call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
-    ByteString token = pollActivityTask(east).getTaskToken();
-    west.getClient().failOverByForce();
-    if (forks) {
-      west.getClient().startWorkflow(WORKFLOW_ID);
-    }
-    Runnable report = isById ? this::completeActivityById : () -> completeActivity(token);
-
-    assertThat(catchApiException(report).getCode())
-        .isEqualTo(forks ? Code.NOT_FOUND : Code.UNAVAILABLE);
-
-    if (!forks) {
-      scenario.healFaults();
-      scenario.runFor(Duration.ofSeconds(5));
-      report.run();
-      assertThat(getEvents(west, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)).hasSize(1);
-    }
+    return pollActivityTask(east).getTaskToken();
   }
 
   private void completeActivity(ByteString token) {
