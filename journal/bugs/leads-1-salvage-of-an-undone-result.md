@@ -52,3 +52,9 @@ Dispatching A again would not even help a workflow that follows the manual: the 
 The argument does not cover one narrow variant: the signal is itself lost, and followed the compensation. Re-injection could hold it
 until the winner has run the timer and salvaged B. That was designed and not built. The server cannot tell whether the winner is still
 on its way to B, so the held signal would make another workflow's own timeout fire, or arrive after its close.
+
+## Earlier formats
+
+A failure that was written before format version 3 has no step key, so the original bug remains for such a losing branch
+(`SalvageTest.doesNotKeepACompensatedStepOfAnEarlierFormat`, an expected failure). Salvaging nothing of a branch with such a failure
+would repeat saved steps, as the failed attempt did. Deriving the key needs a fold of each losing branch, which was not built.

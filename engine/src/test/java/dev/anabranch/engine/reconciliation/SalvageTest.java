@@ -123,6 +123,44 @@ class SalvageTest {
   }
 
   @Test
+  void repeatsACompensatedStepOfAnEarlierFormatOnItsOwnTaskQueue() {
+    assertThat(
+            keepsCompensatedStepOfEarlierFormat(
+                scheduleActivity(
+                    "reserve", command -> command.getTaskQueueBuilder().setName("stock"))))
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A failure from before format version 3 has no step key",
+      withExceptions = AssertionError.class)
+  void doesNotKeepACompensatedStepOfAnEarlierFormat() {
+    assertThat(keepsCompensatedStepOfEarlierFormat(scheduleActivity("reserve"))).isFalse();
+  }
+
+  /** Returns whether the winner salvages {@code reserve}, and dispatches the charge that failed. */
+  private boolean keepsCompensatedStepOfEarlierFormat(Command reserve) {
+    TestBranch winner = loser.fork();
+    Command charge =
+        scheduleActivity(
+            "charge", command -> command.getRetryPolicyBuilder().setMaximumAttempts(1));
+    loser.setFormatVersion(FormatVersions.VERSION_3 - 1);
+    loser.completeTask(reserve);
+    loser.completeActivity(loser.startActivity(5), "reserved");
+    loser.completeTask(charge);
+    loser.failActivity(loser.startActivity(loser.getRun().getNextEventId() - 1), "Declined");
+    runStep(loser, "release");
+
+    winner.completeTask(reserve);
+    if (winner.salvageFrom(loser) == 0) {
+      return false;
+    }
+    winner.completeTask(charge);
+    return winner.salvageFrom(loser) == 0;
+  }
+
+  @Test
   void salvagesParallelStepsInTheOrderOfTheirOutcomes() {
     loser.completeTask(scheduleActivity("road"), scheduleActivity("rail"));
     TestBranch winner = loser.fork();

@@ -1,12 +1,10 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.ApiException;
-import com.google.rpc.Code;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.run.StartResult;
@@ -14,12 +12,14 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CallReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.VersionClaimed;

@@ -1,16 +1,15 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.protocol.frontend.RetryAtClient;
-import dev.anabranch.server.workflow.LeaderCall.NotFoundContext;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
@@ -20,6 +19,7 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.server.workflow.LeaderCall.NotFoundContext;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
@@ -61,7 +61,8 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
             snapshot ->
                 token.hasStartTransitionId()
                         && snapshot.getBranch().contains(token.getStartTransitionId())
-                        && !TransitionIds.isAfter(token.getStartTransitionId(), getRefusedTipId(snapshot))
+                        && !TransitionIds.isAfter(
+                            token.getStartTransitionId(), getRefusedTipId(snapshot))
                     ? CompletableFuture.failedFuture(failure)
                     : checkRefusal(failure));
   }

@@ -1,22 +1,20 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.client.TextPayloads;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
-import java.util.concurrent.CompletableFuture;
-import io.grpc.MethodDescriptor;
-import com.google.protobuf.Message;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
@@ -27,9 +25,11 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new active site answers to the retry of a request that is stranded at the old one. */
@@ -160,7 +160,8 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
         .getChannel()
         .call(method, request, Duration.ofSeconds(30))
         .handle(
-            (_, failure) -> failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
+            (_, failure) ->
+                failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
   }
 
   private ByteString startStrandedActivity() {
