@@ -84,21 +84,40 @@ final class UpdateHandlers {
     if (admission.originalId() != null || !namesOtherRun(request, admission.run().runId())) {
       return completedFuture(admission);
     }
+    String namedRunId = request.getWorkflowExecution().getRunId();
     return call.getPartition()
-        .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
-        .handle(
-            (namedRun, failure) -> {
-              if (failure != null
-                  && ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND) {
-                throw ApiException.fromFailure(failure);
-              }
-              // A deleted run can have passed the update on, so its repeat must not be refused.
-              if (failure == null
-                  && !Runs.getFirstRunId(namedRun).equals(admission.run().firstRunId())) {
+        .readRun(call.getKey(), namedRunId)
+        .thenApply(namedRun -> Runs.getFirstRunId(namedRun).equals(admission.run().firstRunId()))
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                    ? call.getPartition()
+                        .readRun(call.getKey(), admission.run().runId())
+                        .thenApply(run -> followsDeletedRun(run, namedRunId, getUpdateId(request)))
+                    : failedFuture(failure))
+        .thenApply(
+            isSameChain -> {
+              if (!isSameChain) {
                 throw Errors.createRunClosed();
               }
               return admission;
             });
+  }
+
+  /** Throws {@code FAILED_PRECONDITION} if {@code run} has predecessors, and names no such one. */
+  private static boolean followsDeletedRun(RunState run, String deletedRunId, String updateId) {
+    if (run.getRunId().equals(Runs.getFirstRunId(run))) {
+      return false;
+    }
+    if (deletedRunId.equals(run.getStart().getContinuedExecutionRunId())
+        || deletedRunId.equals(run.getOrigin().getBaseRunId())
+        || deletedRunId.equals(Runs.getFirstRunId(run))) {
+      return true;
+    }
+    throw new ApiException(
+        Code.FAILED_PRECONDITION,
+        "Run %s is deleted or has never existed. Run %s has an update with the ID %s, which it can have taken over from that run. Repeat the request without a run ID to get its result."
+            .formatted(deletedRunId, run.getRunId(), updateId));
   }
 
   /** The first attempt of a request that names a rolled-back run can have moved to another run. */

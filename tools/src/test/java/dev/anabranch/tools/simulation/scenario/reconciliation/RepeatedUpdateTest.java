@@ -6,6 +6,7 @@ import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXC
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.rpc.Code;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -215,6 +217,26 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
         .hasMessageContaining("is not the current run");
     deleteRun(east, runId);
     assertThat(east.getClient().call(method, request).getOutcome().hasSuccess()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, NOT_FOUND", "1, FAILED_PRECONDITION"})
+  void updateThatNamesADeletedChainDoesNotGetTheResultOfTheCurrentOne(
+      int continuationCount, Code expectedCode) {
+    String deletedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    deleteRun(east, deletedRunId);
+    east.startWorker();
+    east.getClient().startWorkflow(WORKFLOW_ID, STEPS);
+    IntStream.range(0, continuationCount).forEach(_ -> continueAsNew(east));
+    sendUpdate(east);
+    var method = WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod();
+    var request =
+        update.toBuilder()
+            .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, deletedRunId))
+            .build();
+
+    assertThat(catchApiException(() -> east.getClient().call(method, request)).getCode())
+        .isEqualTo(expectedCode);
   }
 
   private UpdateWorkflowExecutionResponse sendUpdate(SimulatedSite site) {
