@@ -9,6 +9,6 @@
   The partition is blocked until it has that revision, so it reports none of those versions as complete.
 - **Test.** `RecreatedPartitionWindowTest`. Two cases failed before, one with a second restart before the directory is reached. A restart with all disks marks nothing.
 - **Cost.** The mark covers the whole site. A window whose tail had not arrived in full is reported as lost even if the new partition had no part in it, and no activation waits for that tail.
-  So is the window of a partition that restarts before its very first entry. A global leader of 0.2.0 ignores the new field.
-- **Idle partitions.** A partition without workflows is not affected. Each activation writes an origin log at every partition, and no log's descriptor is ever deleted. `IdlePartitionRestartTest` shows it,
-  and has the restart before the very first entry as an expected failure.
+  A global leader of 0.2.0 ignores the new field.
+- **Idle partitions.** A partition without workflows is not affected. Each activation writes an origin log at every partition, and no log's descriptor is ever deleted. `IdlePartitionRestartTest` shows it.
+  See also `restart-before-the-first-entry.md`.

@@ -73,6 +73,13 @@ final class RestartGuard {
     }
   }
 
+  /** Lets a restart before the first entry distinguish a new partition from one that is lost. */
+  void recordFirstStart() {
+    if (restartId == 0 && hasLostLogs) {
+      recordRenewal(/* directoryRevision= */ 0);
+    }
+  }
+
   void recordDeclaration(long declaredVersion) {
     storeRecord(
         RestartRecord.newBuilder().setDeclaredVersion(declaredVersion).setLogsLost(hasLostLogs));

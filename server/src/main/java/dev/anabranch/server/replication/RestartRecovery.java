@@ -53,7 +53,9 @@ final class RestartRecovery {
   }
 
   void startAttempt() {
-    if (!guard.isRenewed()) {
+    if (guard.isRenewed()) {
+      guard.recordFirstStart();
+    } else {
       guard.recordLostLogs();
       continueOrRetry(directoryClient.readDeclaration(CALL_TIMEOUT), this::handleDeclaration);
     }

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition without workflows has origin logs, so its restart is not taken for their loss. */
 final class IdlePartitionRestartTest {
@@ -43,9 +42,6 @@ final class IdlePartitionRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A partition that has never had an origin log is taken for one that has lost them",
-      withExceptions = AssertionError.class)
   void restartBeforeTheFirstEntryMarksNoWindowAsLost() {
     ScenarioOptions options =
         ScenarioOptions.DEFAULT.withNodesPerSite(1).withAutomaticFailover(false);
