@@ -30,6 +30,7 @@ An independent tester (a model) showed both on real processes.
   off while all nodes that it knows are replaced, it needs a restart. `formerLeaderDoesNotRegisterWithTheNodesOfTheCurrentOne` failed before.
 - **A leftover `--restore-from` exempted disk copies.** The exemption now covers only the first incarnation of a site that was founded from a backup, until its first lease.
   See `formerNodesOnCopiesServeNothingWithTheBackupOfAnEarlierRestore` and `backupRestoresALostSiteOnFormerNodes`.
+  It follows from the stored site state, so a restart without the option keeps it: `restoreOnFormerNodesContinuesAfterARestartWithoutTheOption`.
 
 ## What remains
 

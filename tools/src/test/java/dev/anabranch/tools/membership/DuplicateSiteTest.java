@@ -208,6 +208,27 @@ final class DuplicateSiteTest {
   }
 
   @Test
+  void restoreOnFormerNodesContinuesAfterARestartWithoutTheOption(@TempDir Path directory)
+      throws IOException {
+    SimulatedBackup backup = restoreFounders(directory);
+    replaceFounders();
+    east.killNodes();
+    NetworkFault isolation = east.isolate();
+    east.expectSecondFounding();
+    for (SimulatedNode founder : founders) {
+      founder.getMachine().getDisk().wipe();
+      backup.startNode(founder, OPTIONS, /* areAllSitesLost= */ false);
+    }
+    scenario.runFor(SETTLING_TIME);
+
+    east.killNodes();
+    founders.forEach(SimulatedNode::start);
+    isolation.heal();
+
+    waitUntilFoundersServe();
+  }
+
+  @Test
   void formerNodesReplaceALostSiteOnceItIsRetired() {
     createLocalNamespace();
     replaceFounders();
