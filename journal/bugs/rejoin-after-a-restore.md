@@ -8,5 +8,4 @@
 - **Rejected.** Dropping the old rows when a site joins. That needs a way to reset one namespace in running partitions.
 - **Test.** `RejoinAfterRestoreTest`, which failed before. Its control joins with old rows if no site was restored.
 - **Cost.** The operator must cancel the change, or start the joining site empty. Until then, the other sites can send it the same snapshot repeatedly.
-- **Remaining.** The same happens without a join: if a restore of all sites proceeds without a retired site, and that site is later restored from a backup that is newer by more than the tombstone retention.
-  That is an expected failure in the same class. No fix was tried: such a site is a failover target at once, so it cannot wait as a joining one does.
+- **Without a join.** See `newer-backup-after-a-restore.md`.

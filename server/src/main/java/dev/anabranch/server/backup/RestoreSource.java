@@ -76,14 +76,17 @@ public final class RestoreSource implements InitialState {
       throw new IOException(
           "the backup's site had declared the other sites lost, so restoring it needs --all-sites-lost");
     }
-    RestoreInfo.Builder info = RestoreInfo.newBuilder().setBackupId(manifest.getBackupId());
+    RestoreInfo.Builder info =
+        RestoreInfo.newBuilder()
+            .setBackupId(manifest.getBackupId())
+            .setCreateMillis(Timestamps.toMillis(manifest.getCreateTime()));
     DirectorySnapshot directory =
         readDirectory(files, manifest.getSnapshotsList().getLast().getId());
     checkSites(directory, config.getSiteNames());
     if (areAllSitesLost || config.sites().size() == 1) {
       info.getDirectoryBuilder()
           .setRevision(directory.getRevision())
-          .setCreateMillis(Timestamps.toMillis(manifest.getCreateTime()));
+          .setCreateMillis(info.getCreateMillis());
     }
     var source = new RestoreSource(files, info.build(), directory);
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {

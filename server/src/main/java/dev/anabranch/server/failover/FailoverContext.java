@@ -6,6 +6,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
+import java.time.Duration;
 
 /** The node-level dependencies of the lease and failover services. */
 record FailoverContext(
@@ -15,6 +16,7 @@ record FailoverContext(
     Topology topology,
     DirectoryCache cache,
     DirectoryClient directoryClient,
+    Duration tombstoneRetention,
     int maxFormatVersion) {
 
   String getLocalSite() {

@@ -12,6 +12,7 @@ import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.TimeGauge;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ public final class FailoverModule {
       Topology topology,
       List<InitialNamespace> initialNamespaces,
       BackupDirectoryFile backupFile,
+      Duration tombstoneRetention,
       int maxFormatVersion) {
     this.backupFile = backupFile;
     EventLoop controlLoop = runtime.getControlLoop();
@@ -37,7 +39,14 @@ public final class FailoverModule {
     DirectoryClient directoryClient = new DirectoryClient(controlLoop, router, cache, localSite);
     context =
         new FailoverContext(
-            runtime, transport, router, topology, cache, directoryClient, maxFormatVersion);
+            runtime,
+            transport,
+            router,
+            topology,
+            cache,
+            directoryClient,
+            tombstoneRetention,
+            maxFormatVersion);
     authority = new LeaseAuthority(runtime, cache, localSite);
     GlobalMetadataLeader.hostService(context, initialNamespaces);
     SiteMetadataLeader.hostService(context);

@@ -46,7 +46,7 @@ final class GlobalMetadataLeader implements GroupLeader {
     namespaceEditor = new NamespaceEditor(sites);
     settingsEnforcer =
         new SettingsEnforcer(context.runtime().getControlLoop(), session, monitor, probe);
-    siteEditor = new SiteEditor(sites, failoverEditor, monitor);
+    siteEditor = new SiteEditor(context.runtime().getClock(), sites, failoverEditor, monitor);
     failoverRequests =
         new FailoverRequests(
             context.runtime().getControlLoop(), writer, monitor, failoverEditor, probe);

@@ -281,6 +281,12 @@ final class LeaseHolder {
               .addAllNodeNames(
                   Lists.transform(
                       context.topology().getNodes(context.getLocalSite()), NodeId::name)));
+      if (command.getRegisterSite().getFromBackup()) {
+        command
+            .getRegisterSiteBuilder()
+            .setBackupMillis(context.topology().getBackupMillis())
+            .setTombstoneRetentionMillis(context.tombstoneRetention().toMillis());
+      }
     }
     Futures.handleOnLoop(
         session.getLoop(),

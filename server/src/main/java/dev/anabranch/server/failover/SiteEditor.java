@@ -6,6 +6,7 @@ import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAI
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVOKING;
 
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -27,11 +28,17 @@ import java.util.stream.Stream;
 
 /** Registers and retires sites, and renews their versions, on the global leader. */
 final class SiteEditor {
+  private final NodeClock clock;
   private final List<String> deploymentSites;
   private final FailoverEditor failoverEditor;
   private final VoterMonitor monitor;
 
-  SiteEditor(List<String> deploymentSites, FailoverEditor failoverEditor, VoterMonitor monitor) {
+  SiteEditor(
+      NodeClock clock,
+      List<String> deploymentSites,
+      FailoverEditor failoverEditor,
+      VoterMonitor monitor) {
+    this.clock = clock;
     this.deploymentSites = deploymentSites;
     this.failoverEditor = failoverEditor;
     this.monitor = monitor;
@@ -52,7 +59,13 @@ final class SiteEditor {
     if (deploymentSites.size() > 1) {
       MetadataVoterRecords.checkVotersPresent(previous, command);
     }
-    SiteRecord successor = createSuccessor(previous, command, change.getRevision());
+    SiteReplacements.checkBackupTime(change.getBase(), command);
+    SiteRecord successor =
+        SiteReplacements.addReplacement(
+            createSuccessor(previous, command, change.getRevision()),
+            previous,
+            command,
+            clock.getWallClockMillis());
     change.putSite(MetadataVoterRecords.addVoters(change, successor, command));
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (namespace.getRetiredSitesList().contains(site)) {

@@ -104,6 +104,7 @@ public final class Node implements AutoCloseable {
             topology,
             config.namespaces(),
             BackupDirectoryFile.openFile(environment.disk(), getBackupDirectory(environment)),
+            config.reconciliation().tombstoneRetention(),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     PartitionHost partitionHost = createPartitionHost(config, environment);

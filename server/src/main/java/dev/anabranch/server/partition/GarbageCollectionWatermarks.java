@@ -20,8 +20,9 @@ public interface GarbageCollectionWatermarks {
   boolean isReclaimable(String namespaceId, TransitionId id);
 
   /**
-   * Returns whether this site is joining the namespace. Its watermark is then from an earlier
-   * membership, and a restore since then can have reopened the workflows that it has reclaimed.
+   * Returns whether this site is joining the namespace, or is not registered. Its watermark is then
+   * from an earlier membership or a backup, and a restore since then can have reopened the
+   * workflows that it has reclaimed.
    */
   boolean isJoining(String namespaceId);
 }

@@ -163,11 +163,16 @@ final class OriginLogs {
     return applyingNamespaceIds.contains(namespaceId);
   }
 
-  /** Returns whether this site is joining the namespace, or its join was cancelled. */
+  /**
+   * Returns whether this site is joining the namespace, its join was cancelled, or it is not
+   * registered.
+   */
   boolean isJoining(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return namespace != null
-        && !NamespaceSites.isMember(NamespaceSites.cancelChange(namespace), session.getLocalSite());
+        && (!session.context().authority().isSiteRegistered()
+            || !NamespaceSites.isMember(
+                NamespaceSites.cancelChange(namespace), session.getLocalSite()));
   }
 
   void setApplyingSnapshot(String namespaceId, boolean isApplying) {

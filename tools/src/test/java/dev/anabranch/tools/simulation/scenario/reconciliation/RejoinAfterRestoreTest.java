@@ -3,27 +3,31 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.rpc.Code;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West leaves a namespace after it has reclaimed workflows that are open in east's backup. */
 class RejoinAfterRestoreTest extends ThreeSiteFixture {
   private static final ScenarioOptions SHORT_RETENTION =
       OPTIONS.withConfigValue("reconciliation.tombstone-retention", "30s");
   private static final Duration SETTLING_TIME = Duration.ofSeconds(60);
+  private static final RetireSiteRequest WEST_RETIREMENT =
+      RetireSiteRequest.newBuilder().setSite("west").build();
 
   @TempDir private Path directory;
 
@@ -75,40 +79,99 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     assertThat(west.getClient().listRuns()).hasSize(1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only a joining site checks its garbage-collection watermark",
-      withExceptions = AssertionError.class)
-  void retiredSiteWithANewerBackupKeepsAReopenedWorkflow(@TempDir Path westDirectory)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void siteWithAMuchNewerBackupIsRefused(boolean isRetired) throws IOException {
     String runId = startReplicated(AWAIT_RELEASE);
-    SimulatedBackup eastBackup = new SimulatedBackup(directory);
-    eastBackup.downloadFiles(east.getClient(), SimulatedBackup.openBackup(east.getClient()));
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    scenario.runFor(Duration.ofSeconds(10));
+    SimulatedBackup closeBackup = createBackup(west, "close");
     deleteRun(east, runId);
     scenario.runFor(Duration.ofMinutes(3));
-    SimulatedBackup westBackup = new SimulatedBackup(westDirectory);
-    westBackup.downloadFiles(west.getClient(), SimulatedBackup.openBackup(west.getClient()));
+    SimulatedBackup newerBackup = createBackup(west, "newer");
+    SimulatedSite activeSite = restoreAllSites(eastBackup, isRetired);
+    String first = sendSignal(activeSite, "restored");
+
+    west.expectSecondFounding();
+    newerBackup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isZero();
+    assertThat(catchApiException(west.getClient()::listRuns).getCode())
+        .isEqualTo(isRetired ? Code.FAILED_PRECONDITION : Code.UNAVAILABLE);
+    assertThat(getSignals(east)).containsExactly(first);
+
+    west.expectSecondFounding();
+    closeBackup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+    west.getClient().failOverGracefully();
+
+    assertThat(getSignals(west)).containsExactly(first);
+  }
+
+  @Test
+  void backupFromAfterARestoreOfAllSitesIsAccepted() throws IOException {
+    startReplicated(AWAIT_RELEASE);
+    SimulatedSite activeSite =
+        restoreAllSites(createBackup(east, "east"), /* retiresWest= */ false);
+    String signal = sendSignal(activeSite, "restored");
+
+    retireAndRestoreWest(createBackup(west, "west"));
+
+    assertThat(getSignals(west)).containsExactly(signal);
+  }
+
+  @Test
+  void muchNewerBackupIsAcceptedIfASiteHasKeptItsDisks() throws IOException {
+    startReplicated(AWAIT_RELEASE);
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    String signal = sendSignal(east, "after-backup");
+    scenario.runFor(SETTLING_TIME);
+    SimulatedBackup westBackup = createBackup(west, "west");
+    eastBackup.restoreSite(east, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+
+    retireAndRestoreWest(westBackup);
+
+    assertThat(getSignals(west)).containsExactly(signal);
+  }
+
+  private void retireAndRestoreWest(SimulatedBackup backup) throws IOException {
+    east.getClient().failOverGracefully();
+    west.killNodes();
+    scenario.runFor(SETTLING_TIME);
+    east.getClient().call(AdminServiceGrpc.getRetireSiteMethod(), WEST_RETIREMENT);
+    backup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+    west.getClient().failOverGracefully();
+  }
+
+  /** Starts the other sites empty, and returns the active site. */
+  private SimulatedSite restoreAllSites(SimulatedBackup eastBackup, boolean retiresWest)
+      throws IOException {
     scenario.loseAllSites();
     scenario.expectLossOfUnsavedHistory();
     scenario.expectLossOfConfirmedHistory();
     eastBackup.restoreSite(east, SHORT_RETENTION, true);
     central.startNodes();
-    RetireSiteRequest retirement = RetireSiteRequest.newBuilder().setSite("west").build();
-    for (int attempt = 0; attempt < 2; attempt++) {
-      scenario.runFor(SETTLING_TIME.multipliedBy(2));
-      east.getClient()
-          .getChannel()
-          .sendCall(AdminServiceGrpc.getRetireSiteMethod(), retirement, SETTLING_TIME);
+    if (retiresWest) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        scenario.runFor(SETTLING_TIME.multipliedBy(2));
+        east.getClient()
+            .getChannel()
+            .sendCall(AdminServiceGrpc.getRetireSiteMethod(), WEST_RETIREMENT, SETTLING_TIME);
+      }
+    } else {
+      west.startNodes();
     }
     scenario.runFor(SETTLING_TIME);
-    String activeSite = east.getClient().describeNamespace().getNamespace().getActiveSite();
-    String signal = sendSignal(scenario.getSite(activeSite), "restored");
+    return scenario.getSite(east.getClient().describeNamespace().getNamespace().getActiveSite());
+  }
 
-    westBackup.restoreSite(west, SHORT_RETENTION, false);
-    scenario.runFor(SETTLING_TIME);
-    west.getClient().failOverGracefully();
-
-    assertThat(getSignals(west)).containsExactly(signal);
+  private SimulatedBackup createBackup(SimulatedSite site, String name) throws IOException {
+    SimulatedBackup backup = new SimulatedBackup(Files.createDirectory(directory.resolve(name)));
+    backup.downloadFiles(site.getClient(), SimulatedBackup.openBackup(site.getClient()));
+    return backup;
   }
 
   /** Returns the backup of east. */

@@ -1,0 +1,13 @@
+# A much newer backup of one site removes workflows that a restore has reopened
+
+- **Found by** a model, as the remainder of `rejoin-after-a-restore.md`. Shown in the simulator.
+- **Symptom.** All sites were lost. East was restored, and west was retired or started empty. West was later restored from a backup that was newer by more than the tombstone retention.
+  It lacked a workflow that was open in east's backup, with a signal that had been acknowledged since.
+- **Cause.** West's backup had reclaimed that workflow, and its garbage-collection watermark assumed that all sites had the deletion.
+- **Fix.** The directory records when each site's last 16 incarnations registered, and the times of their backups (`SiteReplacements`). A retired or replaced site cannot register from a backup
+  if all other sites of one of its namespaces have lost their disks since, and the newest of their backups is older by more than the retention. Until it registers, it stores no root that continues a run.
+- **Rejected.** The check of a joining site, which compares watermarks. A registered site is a failover target at once, so it cannot wait in that way.
+- **Test.** `RejoinAfterRestoreTest.siteWithAMuchNewerBackupIsRefused` replaces the expected failure. Two controls accept a backup from after the restore, and one beside a site that has kept its disks.
+- **Cost.** The refusal covers the whole backup, so its one-site namespaces return only in a restore of all sites. It goes by times, so it also refuses a backup that has reclaimed nothing, or whose site
+  had handed over its history before it was lost.
+- **Remaining.** From the code: the check misses a restore that an earlier release recorded, and a namespace that has since gained a site with older disks.
