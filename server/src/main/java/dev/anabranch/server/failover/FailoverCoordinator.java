@@ -256,7 +256,10 @@ final class FailoverCoordinator {
             site -> !site.equals(attempt.getSourceSite()) && !site.equals(attempt.getTargetSite()));
   }
 
-  /** The catch-up of a forced target can have ended without a tail during the revocation. */
+  /**
+   * The catch-up of a forced target can have ended without a tail during the revocation. A target
+   * that was catching up and no longer answers is assumed to lack one.
+   */
   private void recheckTarget(NamespaceRecord namespace, FailoverRecord attempt) {
     CompletableFuture<List<String>> betterSites =
         probe
@@ -265,7 +268,10 @@ final class FailoverCoordinator {
                 target ->
                     probe.listCompleteSites(
                         namespace.getId(),
-                        target.hasMissingTails() ? List.of(attempt.getSourceSite()) : List.of()));
+                        target.hasMissingTails()
+                                || (attempt.getTargetRecovering() && target.hasSilentPartition())
+                            ? List.of(attempt.getSourceSite())
+                            : List.of()));
     Futures.handleOnLoop(
         loop,
         betterSites,

@@ -47,49 +47,51 @@ final class FailoverRequests {
     if (!needsAttempt(namespace, command)) {
       return CompletableFuture.completedFuture(true);
     }
-    CompletableFuture<?> precondition =
+    CompletableFuture<Boolean> precondition =
         command.getForce()
-            ? requireCompleteData(namespace, command.getTargetSite())
-            : awaitLowLag(namespace, command);
-    return precondition.thenRunAsync(
-        () -> writer.stageChange(change -> recordAttempt(change, command)), controlLoop);
+            ? probe
+                .measureTarget(namespace.getId(), command.getTargetSite())
+                .thenCompose(
+                    target ->
+                        requireCompleteData(namespace, target)
+                            .thenApply(_ -> target.isRecovering()))
+            : awaitLowLag(namespace, command).thenApply(_ -> false);
+    return precondition.thenAcceptAsync(
+        isTargetRecovering ->
+            writer.stageChange(change -> recordAttempt(change, command, isTargetRecovering)),
+        controlLoop);
   }
 
   /**
-   * Fails if {@code targetSite} could not activate until a snapshot has arrived, or can lack a
-   * stranded tail that it has shown. Without a better site that has a lease it passes, since a lost
-   * site can be retired only after a failover.
+   * Fails if {@code target} could not activate until a snapshot has arrived, or can lack a stranded
+   * tail that it has shown. Without a better site that has a lease it passes, since a lost site can
+   * be retired only after a failover.
    */
-  private CompletableFuture<?> requireCompleteData(NamespaceRecord namespace, String targetSite) {
+  private CompletableFuture<?> requireCompleteData(
+      NamespaceRecord namespace, ReplicationProbe.SiteProgress target) {
+    String targetSite = target.site();
     List<String> otherLiveSites =
         namespace.getSitesList().stream()
             .filter(site -> !NamespaceSites.isJoining(namespace, site))
             .filter(site -> !site.equals(targetSite) && !monitor.hasLapsed(site, Duration.ZERO))
             .toList();
+    if (target.pendingSnapshotCount() > 0) {
+      return probe
+          .rankEligibleSites(namespace.getId(), otherLiveSites)
+          .thenAccept(
+              betterSites ->
+                  refuseTarget(
+                      "Site %s is receiving a snapshot of namespace %s, so it cannot become active yet"
+                          .formatted(targetSite, namespace.getName()),
+                      betterSites));
+    }
     return probe
-        .measureTarget(namespace.getId(), targetSite)
-        .thenCompose(
-            target -> {
-              if (target.pendingSnapshotCount() > 0) {
-                return probe
-                    .rankEligibleSites(namespace.getId(), otherLiveSites)
-                    .thenAccept(
-                        betterSites ->
-                            refuseTarget(
-                                "Site %s is receiving a snapshot of namespace %s, so it cannot become active yet"
-                                    .formatted(targetSite, namespace.getName()),
-                                betterSites));
-              }
-              return probe
-                  .listCompleteSites(
-                      namespace.getId(), target.hasMissingTails() ? otherLiveSites : List.of())
-                  .thenAccept(
-                      betterSites ->
-                          refuseTarget(
-                              "The failover is refused: "
-                                  + ReplicationProbe.describeMissingTails(targetSite),
-                              betterSites));
-            });
+        .listCompleteSites(namespace.getId(), target.hasMissingTails() ? otherLiveSites : List.of())
+        .thenAccept(
+            betterSites ->
+                refuseTarget(
+                    "The failover is refused: " + ReplicationProbe.describeMissingTails(targetSite),
+                    betterSites));
   }
 
   private static void refuseTarget(String reason, List<String> betterSites) {
@@ -131,7 +133,8 @@ final class FailoverRequests {
     }
   }
 
-  private void recordAttempt(DirectoryChange change, StartFailoverCommand command) {
+  private void recordAttempt(
+      DirectoryChange change, StartFailoverCommand command, boolean isTargetRecovering) {
     if (!needsAttempt(change.getNamespace(command.getNamespaceId()), command)) {
       return;
     }
@@ -140,7 +143,7 @@ final class FailoverRequests {
             .setTargetSite(command.getTargetSite())
             .setReason(command.getReason());
     if (command.getForce()) {
-      attempt.setKind(FAILOVER_KIND_FORCED);
+      attempt.setKind(FAILOVER_KIND_FORCED).setTargetRecovering(isTargetRecovering);
     } else {
       attempt.setKind(FAILOVER_KIND_GRACEFUL).setDrainTimeout(command.getTimeout());
     }

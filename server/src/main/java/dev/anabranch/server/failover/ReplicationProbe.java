@@ -261,7 +261,9 @@ final class ReplicationProbe {
                             .count(),
                     statuses.stream().mapToLong(ReplicationProbe::countEntries).sum(),
                     statuses.stream().filter(PartitionStatus::getAwaitsSnapshot).count(),
-                    statuses.stream().anyMatch(PartitionStatus::getMissingTails)));
+                    statuses.stream().anyMatch(PartitionStatus::getMissingTails),
+                    statuses.stream().anyMatch(PartitionStatus::getRecovering),
+                    statuses.size() < partitionCount));
   }
 
   private <T> CompletableFuture<List<T>> retryOnAllPartitions(
@@ -337,5 +339,7 @@ final class ReplicationProbe {
       int partitionCount,
       long entryCount,
       long pendingSnapshotCount,
-      boolean hasMissingTails) {}
+      boolean hasMissingTails,
+      boolean isRecovering,
+      boolean hasSilentPartition) {}
 }

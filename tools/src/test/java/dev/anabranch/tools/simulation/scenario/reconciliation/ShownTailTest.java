@@ -2,7 +2,6 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -14,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -90,11 +88,8 @@ class ShownTailTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A target that does not answer the second check is selected",
-      withExceptions = AssertionError.class)
   void forcedFailoverIsAbortedIfSuchATargetIsSilentAfterTheRevocation() {
-    scheduleEndOfCatchUp();
+    String first = scheduleEndOfCatchUp();
     ByteString statusMethodId = UpgradeRecoveryTest.encodeMethodId("replication.status");
     long silenceStartNanos =
         scenario.getScheduler().getNowNanos() + Duration.ofSeconds(3).toNanos();
@@ -116,6 +111,8 @@ class ShownTailTest extends ThreeSiteFixture {
     scenario.runFor(SETTLING_TIME.multipliedBy(2));
 
     assertThat(west.getClient().describeNamespace().getAwaitedSitesList()).isEmpty();
+    String second = sendSignal(central, "second");
+    assertThat(getSignals(central)).containsExactly(first, second);
   }
 
   @Test
@@ -183,7 +180,6 @@ class ShownTailTest extends ThreeSiteFixture {
   }
 
   /** Returns the signal that west lacks until then. */
-  @CanIgnoreReturnValue
   private String scheduleEndOfCatchUp() {
     startReplicated(AWAIT_RELEASE);
     east.killNodes();
