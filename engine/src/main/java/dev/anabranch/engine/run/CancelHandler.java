@@ -22,7 +22,7 @@ public final class CancelHandler {
   private CancelHandler() {}
 
   /**
-   * Does nothing if the run has already been asked, and only records the request if it is closed.
+   * Adds no event if the run has already been asked, and only records the request if it is closed.
    *
    * @param isDuplicate whether the branch has {@link InputIds#forCancel} of the request ID
    */
@@ -41,6 +41,9 @@ public final class CancelHandler {
     } else if (isCancelable(run)) {
       deliverCancel(
           decision, createEvent(decision, request), createReceipt(decision, request, run));
+    } else {
+      // A stranded tail must not replace the run with a successor that has not been asked.
+      decision.claimVersion();
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.ContinueAsNewWorkflowExecutionCommandAttributes;
 import io.temporal.api.enums.v1.CommandType;
@@ -20,12 +21,7 @@ class RetriedCancelTest extends PaymentFixture {
   void strandedCancelReachesTheNextRunOfTheChain() {
     var request = createCancel();
     NetworkFault hold = strandCancel(request);
-    completeWorkflowTask(
-        west,
-        Command.newBuilder()
-            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
-            .setContinueAsNewWorkflowExecutionCommandAttributes(
-                ContinueAsNewWorkflowExecutionCommandAttributes.getDefaultInstance()));
+    continueAsNew(west);
     west.getClient().call(getRequestCancelWorkflowExecutionMethod(), request);
 
     hold.heal();
@@ -33,6 +29,33 @@ class RetriedCancelTest extends PaymentFixture {
 
     assertThat(getEvents(west, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
     assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
+  void runThatGotASecondCancelIsNotReplacedByTheTail() {
+    var request = createCancel();
+    east.getClient().call(getRequestCancelWorkflowExecutionMethod(), request);
+    scenario.awaitReplication();
+    east.holdReplication();
+    continueAsNew(east);
+    west.getClient().failOverByForce();
+
+    west.getClient()
+        .call(
+            getRequestCancelWorkflowExecutionMethod(),
+            scenario.getRequests().createCancel(WORKFLOW_ID));
+    finishScenario();
+
+    assertThat(getEvents(west, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  private static void continueAsNew(SimulatedSite site) {
+    completeWorkflowTask(
+        site,
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
+            .setContinueAsNewWorkflowExecutionCommandAttributes(
+                ContinueAsNewWorkflowExecutionCommandAttributes.getDefaultInstance()));
   }
 
   private RequestCancelWorkflowExecutionRequest createCancel() {
