@@ -49,9 +49,9 @@ record ResetPoints(ServerCalls calls, String namespace, WorkflowExecution run) {
     return switch (getTarget(reset)) {
       case FIRST_WORKFLOW_TASK ->
           findFirstEvent(HistoryEvent::hasWorkflowTaskCompletedEventAttributes, ByteString.EMPTY)
-              .thenApply(this::requireCompletion);
+              .thenCompose(this::resolveTaskEnd);
       case LAST_WORKFLOW_TASK ->
-          findLastCompletion(ByteString.EMPTY).thenApply(this::requireCompletion);
+          findLastCompletion(ByteString.EMPTY).thenCompose(this::resolveTaskEnd);
       case BUILD_ID ->
           findBuildPoint(reset.getOptions(), Optional.empty(), MAX_SEARCHED_RUN_COUNT)
               .thenApply(
@@ -118,13 +118,20 @@ record ResetPoints(ServerCalls calls, String namespace, WorkflowExecution run) {
         || completed.getBinaryChecksum().equals(buildId);
   }
 
-  private ResetPoint requireCompletion(Optional<HistoryEvent> completion) {
-    return completion
-        .map(event -> new ResetPoint(run, event.getEventId()))
-        .orElseThrow(
-            () ->
-                Errors.createInvalidArgument(
-                    "Workflow %s has no completed workflow task.", run.getWorkflowId()));
+  /** As in Temporal, a run without a {@code completion} is reset to its first scheduled task. */
+  private CompletableFuture<ResetPoint> resolveTaskEnd(Optional<HistoryEvent> completion) {
+    if (completion.isPresent()) {
+      return completedFuture(new ResetPoint(run, completion.get().getEventId()));
+    }
+    return findFirstEvent(HistoryEvent::hasWorkflowTaskScheduledEventAttributes, ByteString.EMPTY)
+        .thenApply(
+            scheduled ->
+                scheduled
+                    .map(event -> new ResetPoint(run, event.getEventId() + 1))
+                    .orElseThrow(
+                        () ->
+                            Errors.createInvalidArgument(
+                                "Workflow %s has no workflow task.", run.getWorkflowId())));
   }
 
   private CompletableFuture<Optional<HistoryEvent>> findFirstEvent(

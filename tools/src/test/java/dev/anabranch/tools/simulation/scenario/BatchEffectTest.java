@@ -117,6 +117,27 @@ final class BatchEffectTest {
     assertThat(east.listRuns().size()).isEqualTo(2 * WORKFLOW_IDS.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runWithoutACompletedWorkflowTaskIsReset(boolean selectsLastTask) {
+    east.startWorkflow("first", AWAIT_END);
+    east.signalWorkflow("first", "end");
+    east.terminateWorkflow("first");
+    StartBatchOperationRequest.Builder request = createReset("ExecutionStatus = 'Terminated'");
+    if (selectsLastTask) {
+      request.getResetOperationBuilder().getOptionsBuilder().getLastWorkflowTaskBuilder();
+    }
+
+    startBatch(request);
+    scenario.getSite("east").startWorker();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(describeBatch(east).getCompleteOperationCount()).isOne();
+    assertThat(
+            east.getHistory("first", "").getLast().hasWorkflowExecutionCompletedEventAttributes())
+        .isTrue();
+  }
+
   @Test
   void resetSparesASuccessorThatDoesNotMatch() {
     startWorkflows(new Step.AwaitSignal("continue"), new Step.ContinueAsNew(), AWAIT_END);
