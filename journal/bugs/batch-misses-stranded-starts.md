@@ -2,7 +2,9 @@
 
 - **Found by:** an independent tester (a model), in one record. The simulator reproduces it.
 - **Cause:** A batch by query lists what its site has, once. A start that arrives from the old site after its page was read is never selected.
-- **State:** Open. Both fixes were considered on paper only. Waiting for the lag window would stop every batch by query while a site is down, against the
-  documented continuation at the new site. A second pass needs to tell, for each run, whether its start was in the window. Otherwise it repeats activity
-  operations, and selects runs that have come to match days later.
+- **State:** Open. Two fixes were built and reverted. Each passed the test below, and made two failover cases of `BatchScenarioTest` time out.
+  - No step while the lag window is open. No batch then has any effect for as long as a site is down, which is when operators need one.
+  - Further passes until the window closes. No batch then completes while a site is down. By reading, such a pass also counts runs again, repeats activity
+    operations, and terminates or deletes runs that come to match days later. To prevent that, the index would have to store which starts arrived late.
+- **Workaround:** Run the query again when `namespace describe` shows that the window has closed.
 - **Test:** `BatchEffectTest.batchSelectsTheRunsWhoseStartsAreStranded`, an expected failure
