@@ -102,10 +102,12 @@ public final class ScheduleEdits {
             ? !precedesDeletedRun()
             : isLatest(lastJob.progress().getSchedule().getUpdateOriginId());
     if (edit.hasCreate()) {
-      return !decision.hasOpenRun() && isLatestUpdate && createSchedule(edit.getCreate(), lastJob);
+      return isLatestUpdate
+          && (decision.hasOpenRun()
+              ? redefineSchedule(edit.getCreate())
+              : createSchedule(edit.getCreate(), lastJob));
     }
-    if (lastJob == null
-        || !lastJob.definition().getCreationRequestId().equals(edit.getCreationRequestId())) {
+    if (lastJob == null || !namesSchedule(lastJob)) {
       return false;
     }
     if (!decision.hasOpenRun()) {
@@ -121,6 +123,30 @@ public final class ScheduleEdits {
       case DELETE -> isLatestUpdate && deleteSchedule(schedule);
       case CREATE, REQUEST_NOT_SET -> false;
     };
+  }
+
+  /** {@link #redefineSchedule} records its creation among the recent requests. */
+  private boolean namesSchedule(Job job) {
+    String requestId = edit.getCreationRequestId();
+    return job.definition().getCreationRequestId().equals(requestId)
+        || job.progress().getSchedule().getRecentRequestIdsList().contains(requestId);
+  }
+
+  /**
+   * Applies a re-injected creation as an update of the schedule whose deletion was refused. That
+   * keeps its buffered actions and its running workflow.
+   */
+  private boolean redefineSchedule(CreateScheduleRequest request) {
+    UpdateScheduleRequest.Builder update =
+        UpdateScheduleRequest.newBuilder()
+            .setRequestId(request.getRequestId())
+            .setSchedule(request.getSchedule())
+            .setMemo(request.getMemo())
+            .setSearchAttributes(request.getSearchAttributes());
+    updateSchedule(ScheduleEditor.loadSchedule(decision), update.build());
+    applyPatch(
+        ScheduleEditor.loadSchedule(decision), request.getInitialPatch(), request.getRequestId());
+    return true;
   }
 
   private boolean createSchedule(CreateScheduleRequest request, @Nullable Job lastJob) {
@@ -282,7 +308,7 @@ public final class ScheduleEdits {
 
   /** A client's new request is later than everything on its branch. */
   private boolean isLatest(TransitionId otherOriginId) {
-    return !isReinjected() || TransitionIds.isAfter(originId, otherOriginId);
+    return !isReinjected() || !TransitionIds.isAfter(otherOriginId, originId);
   }
 
   private boolean isReinjected() {

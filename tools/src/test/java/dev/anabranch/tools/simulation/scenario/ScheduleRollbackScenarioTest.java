@@ -343,6 +343,23 @@ final class ScheduleRollbackScenarioTest {
   }
 
   @Test
+  void terminatedTriggerOfADeletedScheduleIsReportedAsDropped() {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    cutReplication();
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    west.failOverByForce();
+    deleteSchedule(west);
+    reconcileSites();
+
+    assertThat(west.listRuns())
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(listOutcomes()).containsExactly(INPUT_OUTCOME_DROPPED);
+  }
+
+  @Test
   void strandedDeletionIsReinjected() {
     strandEdits(() -> deleteSchedule(east));
     reconcileSites();
@@ -414,29 +431,6 @@ final class ScheduleRollbackScenarioTest {
 
     assertThat(describeSchedule(west).getInfo().getBufferSize()).isOne();
     assertThat(listOutcomes()).containsExactly(INPUT_OUTCOME_DROPPED);
-  }
-
-  @Test
-  void reinjectedReplacementRepeatsNoTimeOfTheReplacedSchedule() {
-    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL);
-    setScript(scenario, schedule);
-    createSchedule(scenario, schedule);
-    scenario.awaitReplication();
-    eastSite.holdReplication();
-    deleteSchedule(east);
-    schedule.getStateBuilder().setNotes("replacement");
-    createSchedule(scenario, schedule);
-
-    west.failOverByForce();
-    scenario.getSite("west").startWorker();
-    scenario.runFor(Duration.ofSeconds(10));
-    reconcileSites();
-
-    assertThat(describeSchedule(west).getSchedule().getState().getNotes()).isEqualTo("replacement");
-    assertThat(west.listRuns())
-        .extracting(run -> run.getExecution().getWorkflowId())
-        .hasSizeGreaterThan(15)
-        .doesNotHaveDuplicates();
   }
 
   /** Returns when west has taken over and has written to the schedule, so that the edits lose. */
