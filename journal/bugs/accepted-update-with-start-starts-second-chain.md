@@ -4,7 +4,10 @@
 - **Symptom:** The run accepted the update, and completed or was terminated before the handler returned. A repeat of the call then started a run, unless its
   request ID had started the first. An SDK's retry after a lost reply is such a repeat if the call had joined an open run.
 - **Cause:** `UpdateHandlers.startAndAdmit` treated every unfinished update of a closed run as one that no worker had taken.
-- **Fix:** An accepted update counts as taken. The repeat gets the first attempt's outcome, `AcceptedUpdateCompletedWorkflow`, as it already did after
-  continue-as-new. An update that was only admitted, or was rejected, has had no effect and still starts a run.
-- **Test:** `RepeatedUpdateTest.repeatedUpdateWithStartStartsNoRunIfTheClosedRunAcceptedIt`
-- **Cost:** A difference from Temporal, which starts the second chain. A caller who means to start one needs a new update ID, as after a completed update.
+- **Fix:** The call's receipt is stored under its request ID and update ID, so it also identifies an SDK's retry. That retry gets the first attempt's outcome,
+  `AcceptedUpdateCompletedWorkflow`. An update that was only admitted, or was rejected, has had no effect and still starts a run.
+- **Failed attempt:** The first fix returned that outcome whatever the request ID. The Python SDK's
+  `test_update_with_start_does_not_attach_to_non_completed_update_in_closed_workflow` requires that a new call starts a chain.
+- **Not affected:** A chain that had continued as new or been retried. Temporal starts a second chain there too.
+- **Test:** `RepeatedUpdateTest.updateWithStartThatAClosedRunAcceptedStartsARunOnlyUnderANewRequestId`
+- **Cost:** One index read for an update that a closed run has left unfinished.

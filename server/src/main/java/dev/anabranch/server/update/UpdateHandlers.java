@@ -9,6 +9,7 @@ import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateHandler;
@@ -16,6 +17,7 @@ import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.update.v1.UpdateRef;
@@ -50,6 +52,7 @@ final class UpdateHandlers {
     return admitOnce(
             call,
             request,
+            call.getCallId(),
             call.isRetry(),
             List.of(),
             decision -> {
@@ -189,12 +192,15 @@ final class UpdateHandlers {
       LeaderCall call, ExecuteMultiOperationRequest request, boolean isFirstAttempt) {
     StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
     UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
+    // An SDK's retry has the same request ID, and an application's next call has another.
+    String callId = start.getRequestId() + "/" + getUpdateId(update);
     return call.findStartOfEarlierAttempt(start.getRequestId())
         .thenCompose(
             search ->
                 admitOnce(
                     call,
                     update,
+                    callId,
                     call.isRetry() && isFirstAttempt,
                     List.of(),
                     decision ->
@@ -229,25 +235,31 @@ final class UpdateHandlers {
   private static CompletableFuture<Admission> admitOnce(
       LeaderCall call,
       UpdateWorkflowExecutionRequest request,
+      String callId,
       boolean isRepetition,
       List<String> loadedInputIds,
       Function<Decision, StartResult> handler) {
     String updateId = getUpdateId(request);
+    String callInputId = InputIds.forCall(callId);
     return call.<AdmissionAttempt>updateWorkflow(
             isRepetition
-                ? Stream.concat(loadedInputIds.stream(), Stream.of(call.getCallInputId())).toList()
+                ? Stream.concat(loadedInputIds.stream(), Stream.of(callInputId)).toList()
                 : loadedInputIds,
             update -> {
               RunState run = update.getDecision().getRun();
+              boolean isInterrupted = isInterruptedByClose(run, updateId);
+              if (isInterrupted && !isRepetition && !loadedInputIds.contains(callInputId)) {
+                return new InputLookupRequired(List.of(callInputId));
+              }
               InputOccurrence receipt =
-                  isRepetition ? update.findInput(call.getCallInputId()) : null;
+                  isRepetition || isInterrupted ? update.findInput(callInputId) : null;
               if (receipt != null) {
                 StartResult earlier =
                     StartResult.fromResponse(
                         StoredRows.parseRow(
                             StartWorkflowExecutionResponse.parser(),
                             receipt.getCallResult().toByteArray()));
-                if (!earlier.firstRunId().equals(Runs.getFirstRunId(run))) {
+                if (isInterrupted || !earlier.firstRunId().equals(Runs.getFirstRunId(run))) {
                   return new Admission(earlier, null);
                 }
               }
@@ -268,7 +280,7 @@ final class UpdateHandlers {
               }
               StartResult result = handler.apply(update.getDecision());
               if (receipt == null && !namesChain(request) && update.getDecision().hasRecords()) {
-                call.recordCallResult(update.getDecision(), result.buildResponse());
+                LeaderCall.recordCallResult(update.getDecision(), callId, result.buildResponse());
               }
               return new Admission(result, null);
             })
@@ -277,8 +289,14 @@ final class UpdateHandlers {
                 switch (attempt) {
                   case Admission admission -> completedFuture(admission);
                   case InputLookupRequired lookup ->
-                      admitOnce(call, request, isRepetition, lookup.inputIds(), handler);
+                      admitOnce(call, request, callId, isRepetition, lookup.inputIds(), handler);
                 });
+  }
+
+  /** Returns whether {@code run} has closed between the update's acceptance and its completion. */
+  private static boolean isInterruptedByClose(RunState run, String updateId) {
+    PendingUpdate pending = Updates.findPendingUpdate(run, updateId);
+    return !Runs.isOpen(run) && pending != null && Updates.isAccepted(pending);
   }
 
   private static boolean namesChain(UpdateWorkflowExecutionRequest request) {
@@ -296,7 +314,8 @@ final class UpdateHandlers {
         && (isRepeatedStart
             || !StartHandler.terminatesOpenRun(start)
             || Updates.findCompletedUpdate(run, getUpdateId(update)) != null)) {
-      if (Runs.isOpen(run) || Updates.hasAccepted(run, getUpdateId(update)) || isRepeatedStart) {
+      PendingUpdate pending = Updates.findPendingUpdate(run, getUpdateId(update));
+      if (Runs.isOpen(run) || pending == null || isRepeatedStart) {
         UpdateHandler.renewAdmission(decision, getUpdateId(update));
         return StartResult.fromRun(run, isRepeatedStart);
       }

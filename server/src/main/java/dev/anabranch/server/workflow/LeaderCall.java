@@ -146,7 +146,7 @@ public final class LeaderCall {
    */
   public <R extends Message> CompletableFuture<R> updateWorkflowOnce(
       Parser<R> resultParser, Function<WorkflowTransaction, R> handler) {
-    String inputId = getCallInputId();
+    String inputId = InputIds.forCall(getCallId());
     return updateWorkflow(
         List.of(inputId),
         update -> {
@@ -160,25 +160,17 @@ public final class LeaderCall {
             return StoredRows.parseRow(resultParser, earlier.getCallResult().toByteArray());
           }
           R result = handler.apply(update);
-          recordCallResult(update.getDecision(), result);
+          recordCallResult(update.getDecision(), getCallId(), result);
           return result;
         });
   }
 
-  /** Returns the ID under which the input index has the result that this call has recorded. */
-  public String getCallInputId() {
-    return InputIds.forCall(call.getCallId());
-  }
-
-  /** Stores {@code result} with {@code decision}, for a repetition of this call. */
-  public void recordCallResult(Decision decision, Message result) {
+  /** Stores {@code result} with {@code decision}, for a repetition of the call {@code callId}. */
+  public static void recordCallResult(Decision decision, String callId, Message result) {
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setVersionClaimed(VersionClaimed.getDefaultInstance())
-            .setCall(
-                CallReceipt.newBuilder()
-                    .setCallId(call.getCallId())
-                    .setResult(result.toByteString())));
+            .setCall(CallReceipt.newBuilder().setCallId(callId).setResult(result.toByteString())));
   }
 
   /**
@@ -282,7 +274,7 @@ public final class LeaderCall {
   }
 
   /** Returns the request ID of the tasks that are started for the response itself. */
-  String getCallId() {
+  public String getCallId() {
     return call.getCallId();
   }
 

@@ -142,9 +142,8 @@ class RepeatedUpdateTest {
     assertThat(response.getResponses(1).getUpdateWorkflow().getOutcome()).isEqualTo(outcome);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void repeatedUpdateWithStartStartsNoRunIfTheClosedRunAcceptedIt(boolean hasSameRequestId) {
+  @Test
+  void updateWithStartThatAClosedRunAcceptedStartsARunOnlyUnderANewRequestId() {
     ManualWorker worker = new ManualWorker(scenario, "east", "worker");
     east.startWorkflow(WORKFLOW_ID);
     var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
@@ -172,14 +171,16 @@ class RepeatedUpdateTest {
     east.terminateWorkflow(WORKFLOW_ID);
     var expected =
         scenario.getScheduler().awaitResult(firstAttempt).getResponses(1).getUpdateWorkflow();
-    if (!hasSameRequestId) {
-      request.getOperationsBuilder(0).getStartWorkflowBuilder().setRequestId("repeat");
-    }
 
     var response = east.call(method, request.build());
 
     assertThat(east.listRuns().size()).isOne();
     assertThat(response.getResponses(1).getUpdateWorkflow()).isEqualTo(expected);
+
+    request.getOperationsBuilder(0).getStartWorkflowBuilder().setRequestId("next-call");
+    Futures.logUnexpectedFailure(east.getChannel().call(method, request.build(), CALL_TIMEOUT));
+    scenario.runFor(Duration.ofMillis(100));
+    assertThat(east.listRuns().size()).isEqualTo(2);
   }
 
   @Test
