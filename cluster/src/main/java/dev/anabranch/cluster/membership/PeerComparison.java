@@ -79,16 +79,24 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   }
 
   /**
-   * Returns whether every latency is well below the threshold of an eviction. Contention counts
-   * only after an eviction for the CPU: an idle node on shared processors always seems to have it.
+   * Returns whether no resource is slow, and the latencies of {@code evictionCause} are well below
+   * the threshold of an eviction. Contention counts only after an eviction for the CPU: an idle
+   * node on shared processors always seems to have it.
    */
   boolean hasRecovered(SlowResource evictionCause) {
-    return !(evictionCause == SlowResource.SLOW_RESOURCE_CPU && isContended())
-        && !lacksRemoteLinks()
-        && !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
-        && !isHigh(NodePerformance::getRoundTripMicros, RECOVERY)
-        && !isHigh(NodePerformance::getSyncMicros, RECOVERY)
-        && !isHigh(NodePerformance::getQueueDelayMicros, RECOVERY);
+    if (findSlowResource() != SlowResource.SLOW_RESOURCE_NONE) {
+      return false;
+    }
+    return switch (evictionCause) {
+      case SLOW_RESOURCE_NETWORK -> !isHigh(NodePerformance::getRoundTripMicros, RECOVERY);
+      case SLOW_RESOURCE_DISK -> !isHigh(NodePerformance::getSyncMicros, RECOVERY);
+      default ->
+          !isContended()
+              && !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
+              && !isHigh(NodePerformance::getRoundTripMicros, RECOVERY)
+              && !isHigh(NodePerformance::getSyncMicros, RECOVERY)
+              && !isHigh(NodePerformance::getQueueDelayMicros, RECOVERY);
+    };
   }
 
   /** Returns each latency beside the peers' median, for the log. */

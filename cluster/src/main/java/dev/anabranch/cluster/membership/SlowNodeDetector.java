@@ -130,7 +130,11 @@ final class SlowNodeDetector {
                 .filter(peers -> peers.hasRecovered(node.getResource()))
                 .isPresent();
     Duration recoveryTime = RECOVERY_BACKOFF.getDelay(node.getEvictionCount());
-    if (hasHeldFor(conditionStartNanos, name, hasRecovered, recoveryTime)) {
+    // On a busy machine, single reports of a healthy node exceed the thresholds every few seconds.
+    if (hasHeldFor(gapStartNanos, name, !hasRecovered, CONFIRMATION_TIME)) {
+      conditionStartNanos.remove(name);
+    }
+    if (hasRecovered && hasHeldFor(conditionStartNanos, name, true, recoveryTime)) {
       LOG.info("Node {} serves again after {} s of normal latency", name, recoveryTime.toSeconds());
     } else if (2 * listServingNames(state).size() <= listActiveNames(state).size()) {
       LOG.warn("The slow node {} serves again, because at most half of the nodes serve", name);

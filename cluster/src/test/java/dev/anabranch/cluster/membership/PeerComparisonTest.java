@@ -120,6 +120,19 @@ class PeerComparisonTest {
     assertThat(comparison.hasRecovered(SlowResource.SLOW_RESOURCE_DISK)).isFalse();
   }
 
+  @Test
+  void otherResourceDelaysAReturnOnlyIfItWouldEvictTheNode() {
+    NodePerformance full = NORMAL.toBuilder().setUtilization(1).build();
+    NodePerformance delayed = QUEUED.toBuilder().setSchedulingDelayMicros(15_000).build();
+
+    assertThat(compareWith(delayed, full).hasRecovered(SlowResource.SLOW_RESOURCE_DISK)).isTrue();
+    assertThat(compareWith(delayed, full).hasRecovered(SlowResource.SLOW_RESOURCE_NETWORK))
+        .isTrue();
+    assertThat(compareWith(delayed, full).hasRecovered(SlowResource.SLOW_RESOURCE_CPU)).isFalse();
+    assertThat(compareWith(delayed, NORMAL).hasRecovered(SlowResource.SLOW_RESOURCE_DISK))
+        .isFalse();
+  }
+
   private static PeerComparison compareWith(NodePerformance node, NodePerformance peer) {
     return new PeerComparison(node, List.of(peer, peer));
   }

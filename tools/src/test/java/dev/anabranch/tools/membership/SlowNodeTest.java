@@ -161,6 +161,24 @@ class SlowNodeTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"900, true", "3000, false"})
+  void onlySustainedLatencyRestartsTheWaitForAReturn(int slowMillis, boolean isReturnExpected) {
+    startSite(3);
+    SimulatedNode node = nodes.getLast();
+    slowDown(node, "disk");
+    scenario.waitUntil("the eviction", () -> !listUnreadyNodes().isEmpty());
+
+    for (int index = 0; index < 4; index++) {
+      slowDown(node, "disk");
+      scenario.runFor(Duration.ofMillis(slowMillis));
+      scenario.healFaults();
+      runForSeconds(5);
+    }
+
+    assertThat(listUnreadyNodes().isEmpty()).isEqualTo(isReturnExpected);
+  }
+
   @Test
   void atMostOneNodeInFiveIsEvicted() {
     startSite(10);
