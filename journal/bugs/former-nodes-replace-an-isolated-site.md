@@ -35,7 +35,6 @@ An independent tester (a model) showed both on real processes.
 ## What remains
 
 - With one site, or if the site had no lease from its move until the return, nothing outside the former nodes knows of the move. No fix is possible; see `former-members-on-disk-copies.md`.
-- Refused nodes still elect partition leaders. If their copies list a current node as a replica, and their terms have overtaken its own, their entries reach it when it returns.
-  `currentNodesKeepTheirDataBesideCopiesThatListThem`, expected to fail, shows a partition that then elects no leader. Holding elections back until the site is registered was
+- Refused nodes still elect partition leaders; see `former-nodes-override-a-replica.md`. Holding elections back until the site is registered was
   rejected on paper: an isolated site needs leaders for `backup create` and `declare-lost`.
 - From the code: a former node can still find the current metadata leader by asking a node that it knows. Its partitions can then serve until it is told to delete them.

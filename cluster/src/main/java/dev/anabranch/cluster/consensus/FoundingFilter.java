@@ -13,6 +13,7 @@ import dev.anabranch.cluster.transport.NodeId;
 public final class FoundingFilter {
   private final String localSite;
   private volatile long foundingId;
+  private volatile int pastMetadataVoterCount;
   private volatile boolean isConfirmed = true;
   private volatile ElectionScope globalScope = ElectionScope.DEFAULT;
 
@@ -23,6 +24,11 @@ public final class FoundingFilter {
   /** 0 stands for an unknown founding, and matches every other. */
   public void setFoundingId(long id) {
     foundingId = id;
+  }
+
+  /** Sets the number of nodes that are known to have been voters of the site metadata group. */
+  public void setPastMetadataVoterCount(int count) {
+    pastMetadataVoterCount = count;
   }
 
   public void setConfirmed(boolean confirmed) {
@@ -40,6 +46,10 @@ public final class FoundingFilter {
 
   long getFoundingId() {
     return foundingId;
+  }
+
+  int getPastMetadataVoterCount() {
+    return pastMetadataVoterCount;
   }
 
   /** Returns whether to process the Raft messages of {@code source}. */

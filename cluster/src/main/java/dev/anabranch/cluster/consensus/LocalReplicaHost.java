@@ -265,8 +265,11 @@ public final class LocalReplicaHost implements ReplicaHost {
         messagesByLoop.computeIfAbsent(loop, _ -> new ArrayList<>()).add(message);
       }
     }
+    boolean isSourceOutdated =
+        batch.getPastMetadataVoterCount() < host.foundingFilter().getPastMetadataVoterCount();
     messagesByLoop.forEach(
-        (loop, messages) -> loop.submitInput(() -> loop.handleMessages(source, messages)));
+        (loop, messages) ->
+            loop.submitInput(() -> loop.handleMessages(source, isSourceOutdated, messages)));
   }
 
   private void dispatchDisconnect(NodeId peer, TrafficClass trafficClass) {

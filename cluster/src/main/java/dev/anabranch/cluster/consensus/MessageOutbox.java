@@ -47,7 +47,8 @@ final class MessageOutbox {
   }
 
   private void sendBatch(NodeId target, PeerBatch batch) {
-    transport.send(
-        target, messageType, batch.messages.setFoundingId(foundingFilter.getFoundingId()).build());
+    batch.messages.setFoundingId(foundingFilter.getFoundingId());
+    batch.messages.setPastMetadataVoterCount(foundingFilter.getPastMetadataVoterCount());
+    transport.send(target, messageType, batch.messages.build());
   }
 }

@@ -133,6 +133,20 @@ final class Replica {
     requestCycle();
   }
 
+  /**
+   * Returns whether to process the messages of a {@code node} that has missed a change of the
+   * site's metadata voters. Former voters on disk copies can have formed a second group with higher
+   * terms. Any other node learns of the change from its next heartbeat. That needs a metadata
+   * leader, so the metadata group ignores only the voters that its log has removed.
+   */
+  boolean acceptsOutdatedNode(NodeId node) {
+    return switch (group.kind()) {
+      case PARTITION -> log.getMembers().isMember(node);
+      case SITE_METADATA -> !log.getMembers().formerVoters().contains(node);
+      case GLOBAL_METADATA -> true;
+    };
+  }
+
   void handleMessage(NodeId source, RaftMessage message) {
     if (lineage != null && !lineage.admitMessage(message)) {
       return;

@@ -131,14 +131,21 @@ final class ReplicaLoop {
         });
   }
 
-  void handleMessages(NodeId source, List<RaftMessage> messages) {
+  /** With {@code isSourceOutdated}, the source knows fewer past metadata voters than this node. */
+  void handleMessages(NodeId source, boolean isSourceOutdated, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
       if (message.hasRemovalNotice() && host.options().acceptsDataLoss()) {
         noticesByGroup.merge(
             message.getGroup(), new ReceivedNotice(source, message), ReceivedNotice::selectNewer);
       }
       if (!message.hasRemovalNotice() || replicas.containsKey(message.getGroup())) {
-        getOrAddReplica(message.getGroup()).handleMessage(source, message);
+        Replica replica = getOrAddReplica(message.getGroup());
+        // Unlike the loss of any other message, that of a removal notice can permit an election.
+        if (!isSourceOutdated
+            || message.hasRemovalNotice()
+            || replica.acceptsOutdatedNode(source)) {
+          replica.handleMessage(source, message);
+        }
       }
     }
   }

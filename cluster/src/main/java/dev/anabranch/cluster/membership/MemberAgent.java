@@ -17,6 +17,8 @@ import dev.anabranch.protocol.membership.DescribeSiteResponse;
 import dev.anabranch.protocol.membership.GroupReport;
 import dev.anabranch.protocol.membership.HeartbeatRequest;
 import dev.anabranch.protocol.membership.HeartbeatResponse;
+import dev.anabranch.protocol.membership.Member;
+import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.SiteState;
 import java.io.IOException;
 import java.time.Duration;
@@ -108,7 +110,7 @@ final class MemberAgent {
             storedState.toBuilder().setFoundingId(SiteController.UPGRADED_FOUNDING_ID).build();
       }
       view.updateState(storedState);
-      replicaHost.getFoundingFilter().setFoundingId(storedState.getFoundingId());
+      updateFoundingFilter(storedState);
       replicaHost
           .getFoundingFilter()
           .setConfirmed(storedState.getFoundingId() == 0 || storedState.getMembersCount() == 1);
@@ -411,8 +413,17 @@ final class MemberAgent {
       replicaHost.markUnreplicated();
     }
     view.updateState(state);
-    replicaHost.getFoundingFilter().setFoundingId(state.getFoundingId());
+    updateFoundingFilter(state);
     stateFile.writeState(state);
+  }
+
+  private void updateFoundingFilter(SiteState state) {
+    replicaHost.getFoundingFilter().setFoundingId(state.getFoundingId());
+    Member member = SiteStates.findMember(state, localNode.name());
+    // The replicas of a removed node stay outdated, whichever state it receives.
+    if (member == null || member.getState() != MemberState.MEMBER_STATE_REMOVED) {
+      replicaHost.getFoundingFilter().setPastMetadataVoterCount(state.getPastMetadataVotersCount());
+    }
   }
 
   private List<NodeId> getPlacedNodes(GroupId group) {

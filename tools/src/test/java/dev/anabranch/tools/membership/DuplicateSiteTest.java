@@ -3,7 +3,7 @@ package dev.anabranch.tools.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.protocol.ApiException;
+import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
@@ -12,6 +12,7 @@ import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.SimulationFailure;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
@@ -114,10 +115,7 @@ final class DuplicateSiteTest {
     createLocalNamespace();
     List<VirtualDisk.Image> images = east.copyDisks();
     List<SimulatedNode> currentNodes = addNodes();
-    for (SimulatedNode founder : founders) {
-      founder.getMachine().killProcess();
-      scenario.runFor(DEAD_NODE_TIMEOUT.plus(SETTLING_TIME));
-    }
+    founders.forEach(this::killNodeUntilReplaced);
 
     restartBesideFounders(currentNodes, images, /* restartCount= */ 0);
   }
@@ -144,9 +142,6 @@ final class DuplicateSiteTest {
 
   /** Each restart raises the terms of the founders' groups, of which current nodes are members. */
   @Test
-  @ExpectedToFail(
-      value = "A partition of former nodes overrides current replicas that its copy lists",
-      withExceptions = ApiException.class)
   void currentNodesKeepTheirDataBesideCopiesThatListThem() {
     createLocalNamespace();
     List<SimulatedNode> currentNodes = addNodes();
@@ -154,6 +149,33 @@ final class DuplicateSiteTest {
     founders.forEach(this::removeNode);
 
     restartBesideFounders(currentNodes, images, /* restartCount= */ 10);
+  }
+
+  @Test
+  void currentNodesKeepTheirDataWhenRemovedNodesOnCopiesFindTheirLeader() {
+    createLocalNamespace();
+    List<SimulatedNode> currentNodes = addNodes();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    founders.forEach(this::removeNode);
+    runFoundersAlone(currentNodes, images, /* restartCount= */ 10);
+    deposeFoundersMetadataLeader();
+
+    verifyDataAfterStart(currentNodes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A dead node becomes active again, and its partition contradicts a current replica",
+      withExceptions = SimulationFailure.class)
+  void currentNodesKeepTheirDataWhenDeadNodesOnCopiesFindTheirLeader() {
+    createLocalNamespace();
+    List<SimulatedNode> currentNodes = addNodes();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    founders.forEach(this::killNodeUntilReplaced);
+    runFoundersAlone(currentNodes, images, /* restartCount= */ 10);
+    deposeFoundersMetadataLeader();
+
+    verifyDataAfterStart(currentNodes);
   }
 
   /** No voter then remembers a renewal count that would show the disks to be copies. */
@@ -285,6 +307,15 @@ final class DuplicateSiteTest {
   /** The founders start on {@code images} while {@code currentNodes} are down. */
   private void restartBesideFounders(
       List<SimulatedNode> currentNodes, List<VirtualDisk.Image> images, int restartCount) {
+    runFoundersAlone(currentNodes, images, restartCount);
+    verifyDataAfterStart(currentNodes);
+    assertThat(founders.stream().flatMap(node -> node.getMachine().getHaltCauses().stream()))
+        .isNotEmpty()
+        .allSatisfy(cause -> assertThat(cause).hasMessageContaining("is an old copy"));
+  }
+
+  private void runFoundersAlone(
+      List<SimulatedNode> currentNodes, List<VirtualDisk.Image> images, int restartCount) {
     createClient(currentNodes.getFirst(), LOCAL_NAMESPACE)
         .startWorkflow("shipment", new Step.AwaitSignal("released"));
     east.killNodes();
@@ -296,16 +327,28 @@ final class DuplicateSiteTest {
       scenario.runFor(Duration.ofSeconds(6));
     }
     founders.forEach(founder -> founder.getMachine().expectHalts(_ -> true));
+  }
 
+  /** The founders' partitions keep their leaders, because they use other connections. */
+  private void deposeFoundersMetadataLeader() {
+    List<NodeId> founderIds = founders.stream().map(SimulatedNode::getNodeId).toList();
+    scenario
+        .getNetwork()
+        .cutRoutes(
+            route ->
+                route.trafficClass() == TrafficClass.CONTROL
+                    && !route.source().equals(route.target())
+                    && founderIds.containsAll(List.of(route.source(), route.target())));
+    scenario.runFor(Duration.ofSeconds(3));
+  }
+
+  private void verifyDataAfterStart(List<SimulatedNode> currentNodes) {
     // The founders have used the next terms of the current nodes.
     east.expectSecondFounding();
     currentNodes.forEach(SimulatedNode::start);
     scenario.runFor(SETTLING_TIME);
 
     createClient(currentNodes.getFirst(), LOCAL_NAMESPACE).signalWorkflow("shipment", "released");
-    assertThat(founders.stream().flatMap(node -> node.getMachine().getHaltCauses().stream()))
-        .isNotEmpty()
-        .allSatisfy(cause -> assertThat(cause).hasMessageContaining("is an old copy"));
   }
 
   private void createLocalNamespace() {
@@ -393,6 +436,11 @@ final class DuplicateSiteTest {
             route ->
                 route.source().site().equals(route.target().site())
                     && founderIds.contains(route.source()) != founderIds.contains(route.target()));
+  }
+
+  private void killNodeUntilReplaced(SimulatedNode node) {
+    node.getMachine().killProcess();
+    scenario.runFor(DEAD_NODE_TIMEOUT.plus(SETTLING_TIME));
   }
 
   private void removeNode(SimulatedNode node) {
