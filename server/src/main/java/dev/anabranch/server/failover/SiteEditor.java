@@ -210,10 +210,13 @@ final class SiteEditor {
     if (previous.getIncarnation() == 0) {
       return successor.build();
     }
+    // Unlike node_names, the recorded voters follow node replacements. They need format version 3.
+    List<String> voterNames = previous.getMetadataVoters().getNamesList();
+    List<String> previousNames = voterNames.isEmpty() ? previous.getNodeNamesList() : voterNames;
     boolean hasOtherNodes =
-        previous.getNodeNamesCount() > 0
+        !previousNames.isEmpty()
             && command.getNodeNamesCount() > 0
-            && Collections.disjoint(previous.getNodeNamesList(), command.getNodeNamesList());
+            && Collections.disjoint(previousNames, command.getNodeNamesList());
     if (previous.getRetired() || hasOtherNodes) {
       successor.addRefusedIncarnations(previous.getIncarnation());
     }
