@@ -147,7 +147,15 @@ public final class ReinjectionHandler {
     if (isSignal ? deliverSignal(decision, input, history) : deliverOtherInput(decision, input)) {
       return INPUT_DISPOSITION_DELIVERED;
     }
-    InputDisposition disposition = isSignal ? INPUT_DISPOSITION_LATE : INPUT_DISPOSITION_REFUSED;
+    return recordUndelivered(decision, input);
+  }
+
+  /** Records {@code input} as late if it is a signal, and as refused otherwise. */
+  public static InputDisposition recordUndelivered(Decision decision, WorkflowInput input) {
+    InputDisposition disposition =
+        input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
+            ? INPUT_DISPOSITION_LATE
+            : INPUT_DISPOSITION_REFUSED;
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setUndeliveredEvent(input.getEvent())

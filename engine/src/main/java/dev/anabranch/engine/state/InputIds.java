@@ -54,6 +54,10 @@ public final class InputIds {
     return TERMINATION_PREFIX + runId;
   }
 
+  public static boolean isTermination(String inputId) {
+    return inputId.startsWith(TERMINATION_PREFIX);
+  }
+
   /** Update IDs are unique within a chain of runs, which {@code originRunId} identifies. */
   public static String forUpdate(String originRunId, String updateId) {
     return UPDATE_PREFIX + originRunId + "/" + updateId;

@@ -5,13 +5,16 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.HeldInputs;
+import dev.anabranch.engine.reconciliation.LostResetMatcher;
 import dev.anabranch.engine.reconciliation.LostTimerWait;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -66,6 +69,11 @@ final class Reinjection {
   private @Nullable WorkflowInput scannedInput;
 
   private boolean awaitsTimer;
+
+  /** The last input of a {@link LostResetScan}. */
+  private @Nullable WorkflowInput resetScanInput;
+
+  private boolean isUndoneByReset;
 
   /** A switch that loses this transition adds rows that the pages read so far lack. */
   private TransitionId knownTipId;
@@ -214,6 +222,9 @@ final class Reinjection {
       if (!hasRemainingRows && requiresTimerScan(entry.getState(), absentInputs.getFirst())) {
         return scanTimers(entry, absentInputs.getFirst());
       }
+      if (!hasRemainingRows && requiresResetScan(entry.getState(), absentInputs.getFirst())) {
+        return scanResets(entry, absentInputs.getFirst());
+      }
     }
     CompletableFuture<Boolean> decision = completedFuture(false);
     if (!absentInputs.isEmpty() && !hasRemainingRows) {
@@ -259,6 +270,7 @@ final class Reinjection {
     cursor = null;
     hasRemainingRows = false;
     scannedInput = null;
+    resetScanInput = null;
     return entry.awaitCommit().thenApply(_ -> true);
   }
 
@@ -322,6 +334,33 @@ final class Reinjection {
             });
   }
 
+  private boolean requiresResetScan(WorkflowState state, WorkflowInput input) {
+    return LostResetMatcher.precedesReset(state.getRun(), input)
+        && !Objects.equals(input, resetScanInput);
+  }
+
+  /**
+   * Completes with true, so that the page is processed again. Fails while a reset can still be in
+   * transit, and the {@link Reconciler} retries the pass. A closing task does not wait for that.
+   */
+  private CompletableFuture<Boolean> scanResets(WorkflowEntry entry, WorkflowInput input) {
+    if (!precedesClose
+        && store.getWriteGate().hasPartialTail(key.namespaceId(), entry.getTree().getSegments())) {
+      return CompletableFuture.failedFuture(
+          new ApiException(
+              Code.UNAVAILABLE,
+              "The stranded tail of workflow ID \"%s\" is still arriving."
+                  .formatted(key.workflowId())));
+    }
+    return LostResetScan.isInputUndone(store, entry, input)
+        .thenApply(
+            isUndone -> {
+              resetScanInput = input;
+              isUndoneByReset = isUndone;
+              return true;
+            });
+  }
+
   private boolean prepareRepetition(boolean requiresHistory) {
     this.requiresHistory = requiresHistory;
     return true;
@@ -348,17 +387,25 @@ final class Reinjection {
       }
       update.salvageStepsBefore(input.getReceipt().getOriginId());
       if (staysPending(entry, decision.getState(), input)
-          || requiresTimerScan(decision.getState(), input)) {
+          || requiresTimerScan(decision.getState(), input)
+          || requiresResetScan(decision.getState(), input)) {
         return false;
       }
-      InputDisposition disposition =
-          InputIds.isScheduleEdit(getInputId(input)) || InputIds.isBatchStop(getInputId(input))
-              ? store.getContext().getJobInputReinjector().reinjectInput(decision, input)
-              : ReinjectionHandler.reinjectInput(decision, input, events);
+      InputDisposition disposition = reinjectInput(decision, input, events);
       hasDeliveredInput |= disposition == INPUT_DISPOSITION_DELIVERED;
       Futures.runOnSuccess(update.getCommit(), () -> countDisposition(disposition));
     }
     return false;
+  }
+
+  private InputDisposition reinjectInput(
+      Decision decision, WorkflowInput input, List<HistoryEvent> events) {
+    if (isUndoneByReset && Objects.equals(input, resetScanInput)) {
+      return ReinjectionHandler.recordUndelivered(decision, input);
+    }
+    return InputIds.isScheduleEdit(getInputId(input)) || InputIds.isBatchStop(getInputId(input))
+        ? store.getContext().getJobInputReinjector().reinjectInput(decision, input)
+        : ReinjectionHandler.reinjectInput(decision, input, events);
   }
 
   private void countDisposition(InputDisposition disposition) {

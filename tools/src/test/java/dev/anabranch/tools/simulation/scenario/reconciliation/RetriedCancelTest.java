@@ -1,7 +1,9 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getResetWorkflowExecutionMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.InputOutcome;
@@ -47,6 +49,41 @@ class RetriedCancelTest extends PaymentFixture {
     finishScenario();
 
     assertThat(getEvents(west, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  @Test
+  void cancelThatALostResetUndidSparesTheRepeatedReset() {
+    resetAtBothSitesAfterCancel(/* inheritsCancel= */ false);
+
+    assertThat(getEvents(west, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).isEmpty();
+    assertThat(listInputOutcomes(west)).contains(InputOutcome.INPUT_OUTCOME_DROPPED);
+  }
+
+  @Test
+  void cancelThatALostResetInheritedReachesTheWinner() {
+    resetAtBothSitesAfterCancel(/* inheritsCancel= */ true);
+
+    assertThat(getEvents(west, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  private void resetAtBothSitesAfterCancel(boolean inheritsCancel) {
+    var request = createCancel();
+    issueCommand(east, WORKFLOW_ID);
+    east.holdReplication();
+    east.getClient().call(getRequestCancelWorkflowExecutionMethod(), request);
+    issueCommand(east, WORKFLOW_ID);
+    resetToTask(east, inheritsCancel ? 1 : 0);
+    west.getClient().failOverByForce();
+    resetToTask(west, 0);
+    finishScenario();
+  }
+
+  private void resetToTask(SimulatedSite site, int taskIndex) {
+    long eventId = getEvents(site, EVENT_TYPE_WORKFLOW_TASK_COMPLETED).get(taskIndex).getEventId();
+    site.getClient()
+        .call(
+            getResetWorkflowExecutionMethod(),
+            scenario.getRequests().createReset(describeRun(site, "").getExecution(), eventId));
   }
 
   private static void continueAsNew(SimulatedSite site) {
