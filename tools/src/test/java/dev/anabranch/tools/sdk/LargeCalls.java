@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import io.grpc.CallOptions;
+import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.MethodDescriptor;
@@ -90,8 +91,27 @@ final class LargeCalls implements AutoCloseable {
             .createStart(workflowId, Payloads.getDefaultInstance()).toBuilder()
                 .setTaskQueue(createQueue(workflowId))
                 .setWorkflowTaskTimeout(Durations.fromMinutes(1));
-    return sendCall(
-        WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), customizer.apply(request).build());
+    return sendStart(customizer.apply(request).build(), Deadline.after(1, TimeUnit.MINUTES));
+  }
+
+  /**
+   * Repeats {@code request} until {@code deadline} while the node refuses starts because its
+   * compactions are behind, which depends on the speed of the disk. Any other failure is final.
+   */
+  private CompletableFuture<StartWorkflowExecutionResponse> sendStart(
+      StartWorkflowExecutionRequest request, Deadline deadline) {
+    return sendCall(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), request)
+        .exceptionallyComposeAsync(
+            failure ->
+                isCompactionRefusal(Status.fromThrowable(failure)) && !deadline.isExpired()
+                    ? sendStart(request, deadline)
+                    : CompletableFuture.failedFuture(failure),
+            CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS));
+  }
+
+  private static boolean isCompactionRefusal(Status status) {
+    return status.getCode() == Status.Code.RESOURCE_EXHAUSTED
+        && status.getDescription().endsWith("compactions are behind");
   }
 
   /** Starts a workflow whose first task schedules one activity on {@code queueName}. */

@@ -92,6 +92,9 @@ class WorkerCacheIT {
     appendText("east", workflowIds, "A");
     sendSignals("east", "X");
     assertTexts("east", "AX");
+    // A query under lag evicts the run. The delayed task must find it cached, and must not occupy
+    // the worker's only poll of the normal task queue.
+    cacheRuns("east");
     mobileProxies.values().forEach(WorkerProxy::delayNextQuery);
     var answers =
         workflowIds.stream()
@@ -195,6 +198,17 @@ class WorkerCacheIT {
   private void sendSignals(String site, String text) {
     workflowIds.forEach(
         id -> sites.getClient(site).newUntypedWorkflowStub(id).signal("append", text));
+  }
+
+  /** Has the workers complete one more workflow task of each run, which leaves its text as it is. */
+  private void cacheRuns(String site) throws IOException {
+    sendSignals(site, "");
+    for (String workflowId : workflowIds) {
+      WorkflowStub workflow = sites.getClient(site).newUntypedWorkflowStub(workflowId);
+      sites.waitUntil(
+          "the workflow task of " + workflowId,
+          () -> !workflow.describe().getRawDescription().hasPendingWorkflowTask());
+    }
   }
 
   private void assertTexts(String site, String expectedText) {
