@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * How the chain of runs that a schedule started has ended.
  *
  * @param execution the first run of the chain
- * @param result present if the chain completed
+ * @param result present if the chain completed, and empty if it is too large to pass on
  * @param failure present if it failed or timed out
  * @param isRolledBack true if it was terminated because its start had lost
  */

@@ -17,6 +17,7 @@ import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import dev.anabranch.server.job.ServerCalls;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -325,11 +326,14 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
               ? event.getWorkflowExecutionFailedEventAttributes().getFailure()
               : Errors.createServerFailure("workflow failed", false);
     }
-    boolean hasResult = isSmall && event.hasWorkflowExecutionCompletedEventAttributes();
+    Payloads result =
+        isSmall
+            ? event.getWorkflowExecutionCompletedEventAttributes().getResult()
+            : Payloads.getDefaultInstance();
     return new ClosedWorkflow(
         firstRun,
         lastRun.getStatus(),
-        hasResult ? event.getWorkflowExecutionCompletedEventAttributes().getResult() : null,
+        event.hasWorkflowExecutionCompletedEventAttributes() ? result : null,
         failure,
         Times.toMillis(event.getEventTime()),
         RollbackTermination.isRollbackEvent(event));

@@ -200,7 +200,9 @@ class WorkerCacheIT {
         id -> sites.getClient(site).newUntypedWorkflowStub(id).signal("append", text));
   }
 
-  /** Has the workers complete one more workflow task of each run, which leaves its text as it is. */
+  /**
+   * Has the workers complete one more workflow task of each run, which leaves its text as it is.
+   */
   private void cacheRuns(String site) throws IOException {
     sendSignals(site, "");
     for (String workflowId : workflowIds) {

@@ -8,16 +8,25 @@ import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigge
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.describeSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.setScript;
+import static io.temporal.api.enums.v1.CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION;
+import static io.temporal.api.enums.v1.CommandType.COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.ScheduleInfo;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -51,6 +60,24 @@ final class ScheduledOutcomeTest {
         .isOne();
     assertThat(describeSchedule(east).getInfo().getRecentActions(0).getStartWorkflowStatus())
         .isEqualTo(WORKFLOW_EXECUTION_STATUS_COMPLETED);
+  }
+
+  @Test
+  void oversizedResultReplacesTheEarlierResultAndFailure() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    var failure = Command.newBuilder().setCommandType(COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION);
+    failure.getFailWorkflowExecutionCommandAttributesBuilder().getFailureBuilder().setMessage("x");
+    runAction(scenario, createCompletion(1));
+    runAction(scenario, failure);
+
+    var oversizedRunStart = runAction(scenario, createCompletion(300_000));
+    var nextRunStart = runAction(scenario, createCompletion(1));
+
+    assertThat(oversizedRunStart.hasLastCompletionResult()).isTrue();
+    assertThat(oversizedRunStart.hasContinuedFailure()).isTrue();
+    assertThat(nextRunStart.hasLastCompletionResult()).isFalse();
+    assertThat(nextRunStart.hasContinuedFailure()).isFalse();
   }
 
   @Test
@@ -90,5 +117,38 @@ final class ScheduledOutcomeTest {
         .map(action -> Timestamps.between(action.getScheduleTime(), action.getActualTime()))
         .allSatisfy(delay -> assertThat(delay.getSeconds()).isLessThanOrEqualTo(10));
     assertThat(info.getMissedCatchupWindow()).isPositive();
+  }
+
+  private static Command.Builder createCompletion(int resultBytes) {
+    var command = Command.newBuilder().setCommandType(COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION);
+    command
+        .getCompleteWorkflowExecutionCommandAttributesBuilder()
+        .getResultBuilder()
+        .addPayloadsBuilder()
+        .setData(ByteString.copyFrom(new byte[resultBytes]));
+    return command;
+  }
+
+  /** Triggers a workflow, closes it with {@code closeCommand}, and returns its first event. */
+  private static WorkflowExecutionStartedEventAttributes runAction(
+      Scenario scenario, Command.Builder closeCommand) {
+    ScenarioClient east = scenario.getSite("east").getClient();
+    patchSchedule(east, createTrigger());
+    var task =
+        east.call(
+            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+            PollWorkflowTaskQueueRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskQueue(RequestFactory.TASK_QUEUE)
+                .build());
+    east.call(
+        WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken())
+            .addCommands(closeCommand)
+            .build());
+    scenario.runFor(Duration.ofSeconds(3));
+    return task.getHistory().getEvents(0).getWorkflowExecutionStartedEventAttributes();
   }
 }
