@@ -10,4 +10,5 @@
 - **Test.** `RejoinAfterRestoreTest.siteWithAMuchNewerBackupIsRefused` replaces the expected failure. Two controls accept a backup from after the restore, and one beside a site that has kept its disks.
 - **Cost.** The refusal covers the whole backup, so its one-site namespaces return only in a restore of all sites. It goes by times, so it also refuses a backup that has reclaimed nothing, or whose site
   had handed over its history before it was lost.
-- **Remaining.** From the code: the check misses a restore that an earlier release recorded, and a namespace that has since gained a site with older disks.
+- **Remaining.** The check misses a namespace that has since gained a site with older disks: `muchNewerBackupLosesNoWorkflowAfterASiteHasJoined` is an expected failure. No fix was tried.
+  From the code, it also misses a restore that an earlier release recorded.

@@ -6,4 +6,5 @@
 - **Fix.** The first leader of a partition without logs stores a `RestartRecord`. A partition that is created again lacks that row too.
 - **Test.** `IdlePartitionRestartTest.restartBeforeTheFirstEntryMarksNoWindowAsLost`, which was an expected failure.
 - **Cost.** One row per partition. A disk copy from before the first entry now counts like any later copy.
-- **Remaining.** A restart between a partition's first election and that leader's first commit.
+- **Not reproduced.** From the code, a restart between a partition's first election and that leader's first commit could still mark a window. In the simulator, power cuts at 42 of a new site's first 49 syncs
+  marked none: after the 19 earliest, the global group had no leader, so no namespace could be created while that site was down.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West leaves a namespace after it has reclaimed workflows that are open in east's backup. */
 class RejoinAfterRestoreTest extends ThreeSiteFixture {
@@ -134,6 +135,37 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     retireAndRestoreWest(westBackup);
 
     assertThat(getSignals(west)).containsExactly(signal);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site that joined after the restore counts as one that has kept the namespace",
+      withExceptions = AssertionError.class)
+  void muchNewerBackupLosesNoWorkflowAfterASiteHasJoined() throws IOException {
+    requestSites("east", "west");
+    String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    deleteRun(east, runId);
+    scenario.runFor(Duration.ofMinutes(3));
+    SimulatedBackup westBackup = createBackup(west, "west");
+    west.killNodes();
+    scenario.runFor(SETTLING_TIME);
+    east.getClient().call(AdminServiceGrpc.getRetireSiteMethod(), WEST_RETIREMENT);
+    scenario.expectLossOfUnsavedHistory();
+    scenario.expectLossOfConfirmedHistory();
+    eastBackup.restoreSite(east, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME.multipliedBy(2));
+    String signal = sendSignal(east, "restored");
+    requestSites("east", "central", "west");
+
+    westBackup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+
+    // A refusal of the backup leaves west without a lease.
+    if (west.getClient().describeNamespace().getLease().getRemainingMillis() > 0) {
+      assertThat(west.getClient().listRuns()).hasSize(1);
+    }
+    assertThat(getSignals(east)).containsExactly(signal);
   }
 
   private void retireAndRestoreWest(SimulatedBackup backup) throws IOException {

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -89,10 +90,22 @@ class ShownTailTest extends ThreeSiteFixture {
 
   @Test
   void forcedFailoverIsAbortedIfSuchATargetIsSilentAfterTheRevocation() {
+    verifyAbortWithSilentTarget(Duration.ofSeconds(3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A target that answers neither check is not known to be catching up",
+      withExceptions = AssertionError.class)
+  void forcedFailoverIsAbortedIfSuchATargetAnswersNeitherCheck() {
+    verifyAbortWithSilentTarget(Duration.ZERO);
+  }
+
+  private void verifyAbortWithSilentTarget(Duration silenceDelay) {
     String first = scheduleEndOfCatchUp();
     ByteString statusMethodId = UpgradeRecoveryTest.encodeMethodId("replication.status");
     long silenceStartNanos =
-        scenario.getScheduler().getNowNanos() + Duration.ofSeconds(3).toNanos();
+        scenario.getScheduler().getNowNanos() + silenceDelay.toNanos();
     scenario
         .getNetwork()
         .dropMatchingFrames(
