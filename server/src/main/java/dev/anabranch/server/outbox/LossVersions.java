@@ -13,6 +13,13 @@ final class LossVersions {
 
   private LossVersions() {}
 
+  /** The only site of a namespace can be restored from a backup that it took as a standby. */
+  static boolean canHaveStandbyData(NamespaceRecord namespace) {
+    return namespace.getReplicated()
+        || namespace.getFailoversList().stream()
+            .anyMatch(failover -> !failover.getSourceSite().equals(namespace.getActiveSite()));
+  }
+
   /**
    * Returns a version that rises with each possible loss, or 0. Only earlier versions can have lost
    * entries.
@@ -38,8 +45,11 @@ final class LossVersions {
         namespace.getFailoversList().stream()
             .filter(failover -> failover.getSourceLost() && failover.getTargetVersion() > 0)
             .toList();
-    if (failovers.isEmpty()
-        || 2 * lostSiteCount <= namespace.getSitesCount() + namespace.getRetiredSitesCount()) {
+    // A namespace of one site records no replacement incarnation.
+    boolean isMajorityLost =
+        !namespace.getReplicated()
+            || 2 * lostSiteCount > namespace.getSitesCount() + namespace.getRetiredSitesCount();
+    if (failovers.isEmpty() || !isMajorityLost) {
       return List.of();
     }
     long earliestMillis =

@@ -108,7 +108,7 @@ final class PendingChildCheck implements GroupLeader {
     long lossVersion = namespace == null ? 0 : LossVersions.getLatest(namespace);
     // Until the namespace has left the versions of the loss, their watermarks still advance.
     return namespace != null
-            && namespace.getReplicated()
+            && LossVersions.canHaveStandbyData(namespace)
             && namespace.getFailoverVersion() >= lossVersion
         ? lossVersion
         : 0;

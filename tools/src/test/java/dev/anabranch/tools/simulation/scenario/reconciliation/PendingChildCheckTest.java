@@ -10,6 +10,7 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
@@ -18,6 +19,8 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West is the only site that remains, and one of its partitions has lagged behind the other. */
 class PendingChildCheckTest extends ThreeSiteFixture {
@@ -74,6 +78,68 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     sendSignalsWhileAPartitionLags();
 
     assertSignalsArriveOnce(restoreAllSitesFromWest(directory));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The scan is not repeated for a tail that arrives after it",
+      withExceptions = AssertionError.class)
+  void signalsArriveOnceAfterALaterRestoreOfANewerBackup(
+      @TempDir Path olderDirectory, @TempDir Path newerDirectory) throws IOException {
+    scenario.expectLossOfConfirmedHistory();
+    for (String id : PARENT_IDS) {
+      east.getClient().startWorkflow("receiver-of-" + id, AWAIT_RELEASE);
+      east.getClient()
+          .startWorkflow(id, AWAIT_RELEASE, new Step.SendSignal("receiver-of-" + id, "loaded"));
+    }
+    east.startWorker();
+    scenario.runFor(Duration.ofSeconds(10));
+    SimulatedBackup olderBackup = createBackup(central, olderDirectory);
+    cutOffOnePartition();
+    PARENT_IDS.forEach(id -> east.getClient().signalWorkflow(id, "release"));
+    PARENT_IDS.forEach(id -> east.getClient().awaitResult(id));
+    scenario.runFor(Duration.ofSeconds(5));
+    SimulatedBackup newerBackup = createBackup(west, newerDirectory);
+    scenario.expectLossOfUnsavedHistory();
+    scenario.loseAllSites();
+    olderBackup.restoreSite(central, TWO_PARTITIONS, true);
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    // The restore of the active site would start another scan.
+    central.getClient().failOverGracefully();
+    west.expectSecondFounding();
+    newerBackup.restoreSite(west, TWO_PARTITIONS, false);
+    scenario.runFor(Duration.ofSeconds(60));
+
+    SimulatedSite site =
+        scenario.getSite(west.getClient().describeNamespace().getNamespace().getActiveSite());
+    // The senders in the lagging partition are still waiting in both backups.
+    site.getClient().listRuns().stream()
+        .filter(run -> !run.hasCloseTime())
+        .map(run -> run.getExecution().getWorkflowId())
+        .filter(PARENT_IDS::contains)
+        .forEach(id -> site.getClient().signalWorkflow(id, "release"));
+    assertSignalsArriveOnce(site);
+  }
+
+  @Test
+  void signalsArriveOnceAfterARestoreOfTheOnlySite(@TempDir Path directory) throws IOException {
+    sendSignalsWhileAPartitionLags();
+    SimulatedBackup backup = createBackup(west, directory);
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+    west.getClient().failOverGracefully();
+    var request = UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request.getReplicationConfigBuilder().addClustersBuilder().setClusterName("west");
+    west.getClient().call(WorkflowServiceGrpc.getUpdateNamespaceMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(60));
+
+    scenario.expectLossOfUnsavedHistory();
+    backup.restoreSite(west, TWO_PARTITIONS, false);
+    scenario.runFor(Duration.ofSeconds(60));
+
+    assertSignalsArriveOnce(west);
   }
 
   @Test
@@ -196,8 +262,7 @@ class PendingChildCheckTest extends ThreeSiteFixture {
 
   /** Returns the active site. */
   private SimulatedSite restoreAllSitesFromWest(Path directory) throws IOException {
-    var backup = new SimulatedBackup(directory);
-    backup.downloadFiles(west.getClient(), SimulatedBackup.openBackup(west.getClient()));
+    SimulatedBackup backup = createBackup(west, directory);
     scenario.expectLossOfUnsavedHistory();
     scenario.loseAllSites();
 
@@ -206,6 +271,13 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(30));
 
     return scenario.getSite(west.getClient().describeNamespace().getNamespace().getActiveSite());
+  }
+
+  private static SimulatedBackup createBackup(SimulatedSite site, Path directory)
+      throws IOException {
+    var backup = new SimulatedBackup(directory);
+    backup.downloadFiles(site.getClient(), SimulatedBackup.openBackup(site.getClient()));
+    return backup;
   }
 
   /** West misses the results of the children, or else their starts. */

@@ -104,8 +104,7 @@ class ShownTailTest extends ThreeSiteFixture {
   private void verifyAbortWithSilentTarget(Duration silenceDelay) {
     String first = scheduleEndOfCatchUp();
     ByteString statusMethodId = UpgradeRecoveryTest.encodeMethodId("replication.status");
-    long silenceStartNanos =
-        scenario.getScheduler().getNowNanos() + silenceDelay.toNanos();
+    long silenceStartNanos = scenario.getScheduler().getNowNanos() + silenceDelay.toNanos();
     scenario
         .getNetwork()
         .dropMatchingFrames(
