@@ -22,9 +22,15 @@ public final class InputsAfterClose {
     InputReceipt receipt = record.getInput();
     if (!run.getReopenable()
         || receipt.getDisposition() != INPUT_DISPOSITION_REFUSED
-        || !InputIds.isChainRequest(receipt.getInputId())
-        || !InputIds.isForRun(receipt, run)
-        || record.getUndeliveredEvent().hasWorkflowExecutionTerminatedEventAttributes()) {
+        || !(InputIds.isChainRequest(receipt.getInputId())
+            || record.getUndeliveredEvent().hasWorkflowExecutionCancelRequestedEventAttributes())
+        || !InputIds.isForRun(receipt, run)) {
+      return;
+    }
+    if (record.getUndeliveredEvent().hasWorkflowExecutionTerminatedEventAttributes()) {
+      if (receipt.getFoundClosedRun()) {
+        state.getRunBuilder().clearReopenable().clearInputsAfterClose();
+      }
       return;
     }
     // The reopened run has another run ID.

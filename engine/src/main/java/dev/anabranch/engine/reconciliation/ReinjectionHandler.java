@@ -191,7 +191,7 @@ public final class ReinjectionHandler {
   private static boolean deliverSignal(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
     boolean wasRunOpen = decision.hasOpenRun();
-    if (!wasRunOpen) {
+    if (!wasRunOpen || replacesRun(input.getReceipt(), decision.getRun())) {
       if (startsChain(decision, input)) {
         StartHandler.beginChain(decision, input.getReceipt().getStart());
       } else if (requiresHistory(decision.getState(), input)) {
@@ -213,6 +213,21 @@ public final class ReinjectionHandler {
         && !StartHandler.isStartedBy(decision.getRun(), receipt.getStart().getRequestId())) {
       WorkflowTaskScheduler.skipFirstTaskBackoff(decision);
     }
+  }
+
+  /**
+   * Returns whether the signal-with-start of {@code receipt} terminates {@code run}. It spares a
+   * chain that was started or reset under a later failover version.
+   */
+  private static boolean replacesRun(InputReceipt receipt, RunState run) {
+    // A child inherits its root version.
+    boolean isEarlierChain =
+        run.getOrigin().getParentMessageId().isEmpty()
+            ? run.getOrigin().getRootVersion() <= receipt.getOriginId().getFailoverVersion()
+            : TransitionIds.isAfter(receipt.getOriginId(), run.getFirstTransitionId());
+    return StartHandler.terminatesOpenRun(receipt.getStart())
+        && isEarlierChain
+        && StartHandler.findEarlierResult(run, receipt.getStart().getRequestId()) == null;
   }
 
   private static boolean startsChain(Decision decision, WorkflowInput signal) {

@@ -10,7 +10,9 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -35,6 +37,37 @@ public final class TerminateHandler {
     if (!Runs.isOpen(run)) {
       throw Errors.createRunClosed();
     }
+    deliverTermination(
+        decision,
+        createRequestEvent(decision, request),
+        InputIds.createChainReceipt(InputIds.forTermination(run.getRunId()), run));
+  }
+
+  /**
+   * Records {@code request} for the current run, which is closed, so that no signal reopens it.
+   * Throws {@code NOT_FOUND} if it names another run, or before format version 3.
+   */
+  public static void recordTerminationOfClosedRun(
+      Decision decision, TerminateWorkflowExecutionRequest request) {
+    RunState run =
+        decision.requireRunOfChain(
+            request.getWorkflowExecution().getRunId(), request.getFirstExecutionRunId());
+    if (decision.getContext().formatVersion() < FormatVersions.VERSION_3) {
+      throw Errors.createRunClosed();
+    }
+    // The run ID would make a stranded termination of the run count as accepted.
+    String inputId = InputIds.forTermination(decision.generateUuid());
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(createRequestEvent(decision, request))
+            .setInput(
+                InputIds.createChainReceipt(inputId, run).toBuilder()
+                    .setDisposition(InputDisposition.INPUT_DISPOSITION_REFUSED)
+                    .setFoundClosedRun(true)));
+  }
+
+  private static HistoryEvent.Builder createRequestEvent(
+      Decision decision, TerminateWorkflowExecutionRequest request) {
     HistoryEvent.Builder event =
         createEvent(decision, request.getReason()).addAllLinks(request.getLinksList());
     var attributes =
@@ -42,8 +75,7 @@ public final class TerminateHandler {
             .getWorkflowExecutionTerminatedEventAttributesBuilder()
             .setIdentity(request.getIdentity());
     Fields.copyIfSet(request.getDetails(), attributes::setDetails);
-    deliverTermination(
-        decision, event, InputIds.createChainReceipt(InputIds.forTermination(run.getRunId()), run));
+    return event;
   }
 
   /** Terminates the run with a Terminated event that is an input (R7). */
