@@ -12,6 +12,7 @@ import dev.anabranch.engine.task.CommandException;
 import dev.anabranch.protocol.ClientMessages;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.CallReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.UpdateRejected;
 import io.temporal.api.failure.v1.ApplicationFailureInfo;
@@ -152,6 +153,9 @@ public final class UpdateMessageHandler {
   private void rejectUpdate(PendingUpdate update, Failure failure) {
     decision.appendRecord(
         TransitionRecord.newBuilder()
+            .setCall(
+                CallReceipt.newBuilder()
+                    .setCallId(Updates.getRejectionCallId(decision.getRun(), update.getUpdateId())))
             .setUpdateRejected(
                 UpdateRejected.newBuilder()
                     .setUpdateId(update.getUpdateId())

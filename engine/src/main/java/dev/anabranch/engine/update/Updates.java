@@ -177,14 +177,35 @@ public final class Updates {
         .toList();
   }
 
+  /**
+   * Returns the reset runs of the chain of {@code run} that began after it gave an update the ID
+   * {@code inputId}, newest first.
+   */
+  public static List<String> listLaterResetRunIds(RunState run, String updateId, String inputId) {
+    return listOriginRunIds(run)
+        .subList(0, Math.max(0, listInputIds(run, updateId).indexOf(inputId)));
+  }
+
+  /** Returns the ID of the call receipt with which the chain of {@code run} rejects an update. */
+  public static String getRejectionCallId(RunState run, String updateId) {
+    return "rejection/" + Runs.getFirstRunId(run) + "/" + updateId;
+  }
+
   /** Returns the record with which the chain of {@code run} took an update, if it has one. */
   public static @Nullable InputOccurrence findDelivery(
+      RunState run, String updateId, InputIndex inputs) {
+    String inputId = findDeliveredInputId(run, updateId, inputs);
+    return inputId == null ? null : inputs.findInput(inputId);
+  }
+
+  /** Returns the input ID of the record that {@link #findDelivery} returns. */
+  public static @Nullable String findDeliveredInputId(
       RunState run, String updateId, InputIndex inputs) {
     for (String inputId : listInputIds(run, updateId)) {
       InputOccurrence occurrence = inputs.findInput(inputId);
       if (occurrence != null
           && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED) {
-        return occurrence;
+        return inputId;
       }
     }
     return null;

@@ -12,6 +12,7 @@ import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.engine.reconciliation.LostResetMatcher;
 import dev.anabranch.engine.reconciliation.LostTimerWait;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.reconciliation.RetriedInputs;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.ApiException;
@@ -193,6 +194,7 @@ final class Reinjection {
     for (WorkflowInput input : page.inputs()) {
       inputIds.add(getInputId(input));
       inputIds.addAll(ReinjectionHandler.listAliases(entry.getState().getRun(), input));
+      RetriedInputs.findRejectionId(entry.getState().getRun(), input).ifPresent(inputIds::add);
     }
     return List.copyOf(inputIds);
   }
@@ -374,7 +376,13 @@ final class Reinjection {
     for (WorkflowInput input : inputs) {
       // A client's retry at another site gives one input two origins, and so two rows.
       if (!reinjectedIds.add(getInputId(input))
-          || ReinjectionHandler.tryRecordAsAccepted(decision, input, update::findInput)) {
+          || ReinjectionHandler.tryRecordAsAccepted(decision, input, update::findInput)
+          || RetriedInputs.tryRecordTermination(decision, input)) {
+        continue;
+      }
+      if (RetriedInputs.hasRejectedRetry(decision, input, update::findInput)) {
+        InputDisposition refusal = ReinjectionHandler.recordUndelivered(decision, input);
+        Futures.runOnSuccess(update.getCommit(), () -> countDisposition(refusal));
         continue;
       }
       List<HistoryEvent> events = List.of();

@@ -8,7 +8,6 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.InputLookup;
@@ -58,7 +57,7 @@ record ReinjectedUpdateLookup(LeaderCall call, UpdateWaiter waiter, UpdateRef re
   /**
    * A client's retry at the current run precedes the record that accounts for the first attempt.
    */
-  private Optional<TransitionId> findDelivery(
+  private Optional<UpdateDelivery> findDelivery(
       WorkflowRows rows, WorkflowSnapshot snapshot, RunState namedRun) {
     RunState currentRun = snapshot.state().getRun();
     List<String> inputIds = new ArrayList<>();
@@ -71,7 +70,10 @@ record ReinjectedUpdateLookup(LeaderCall call, UpdateWaiter waiter, UpdateRef re
       List<InputOccurrence> occurrences = rows.readInputOccurrences(inputId);
       InputOccurrence last = InputLookup.selectOccurrence(occurrences, snapshot.getBranch());
       if (last != null && last.getDisposition() == INPUT_DISPOSITION_DELIVERED) {
-        return Optional.of(last.getTransitionId());
+        return Optional.of(
+            new UpdateDelivery(
+                last.getTransitionId(),
+                Updates.listLaterResetRunIds(currentRun, reference.getUpdateId(), inputId)));
       }
       isPending |= last == null && !occurrences.isEmpty();
     }

@@ -15,7 +15,6 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
@@ -30,6 +29,7 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -41,8 +41,8 @@ final class UpdateHandlers {
 
   private record InputLookupRequired(List<String> inputIds) implements AdmissionAttempt {}
 
-  /** {@code originalId} is the transition in which an earlier run took the update, if one did. */
-  private record Admission(StartResult run, @Nullable TransitionId originalId)
+  /** {@code delivery} is null unless an earlier run took the update. */
+  private record Admission(StartResult run, @Nullable UpdateDelivery delivery)
       implements AdmissionAttempt {}
 
   private UpdateHandlers() {}
@@ -84,7 +84,7 @@ final class UpdateHandlers {
   /** An update moves only within its chain. Another chain can have an update with the same ID. */
   private static CompletableFuture<Admission> requireNamedChain(
       LeaderCall call, UpdateWorkflowExecutionRequest request, Admission admission) {
-    if (admission.originalId() != null || !namesOtherRun(request, admission.run().runId())) {
+    if (admission.delivery() != null || !namesOtherRun(request, admission.run().runId())) {
       return completedFuture(admission);
     }
     String namedRunId = request.getWorkflowExecution().getRunId();
@@ -201,7 +201,7 @@ final class UpdateHandlers {
                     call,
                     update,
                     callId,
-                    call.isRetry() && isFirstAttempt,
+                    /* isRepetition= */ isFirstAttempt,
                     List.of(),
                     decision ->
                         search
@@ -272,10 +272,14 @@ final class UpdateHandlers {
                 if (!loadedInputIds.equals(inputIds)) {
                   return new InputLookupRequired(inputIds);
                 }
-                InputOccurrence original = Updates.findDelivery(run, updateId, update::findInput);
-                if (original != null) {
+                String inputId = Updates.findDeliveredInputId(run, updateId, update::findInput);
+                if (inputId != null) {
+                  InputOccurrence original = Objects.requireNonNull(update.findInput(inputId));
                   return new Admission(
-                      StartResult.fromRun(run, /* started= */ false), original.getTransitionId());
+                      StartResult.fromRun(run, /* started= */ false),
+                      new UpdateDelivery(
+                          original.getTransitionId(),
+                          Updates.listLaterResetRunIds(run, updateId, inputId)));
                 }
               }
               StartResult result = handler.apply(update.getDecision());
@@ -335,12 +339,12 @@ final class UpdateHandlers {
       LeaderCall call, UpdateWorkflowExecutionRequest request, Admission admission) {
     UpdateWaiter waiter =
         new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
-    TransitionId originalId = admission.originalId();
-    if (originalId == null) {
+    UpdateDelivery delivery = admission.delivery();
+    if (delivery == null) {
       return waiter.awaitAdmittedUpdate(admission.run().runId());
     }
     return waiter.findUpdateOfChain(
-        originalId, admission.run().firstRunId(), request.getWorkflowExecution().getRunId());
+        delivery, admission.run().firstRunId(), request.getWorkflowExecution().getRunId());
   }
 
   private static ExecuteMultiOperationResponse buildMultiOperationResponse(

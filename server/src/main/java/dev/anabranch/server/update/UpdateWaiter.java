@@ -48,6 +48,10 @@ final class UpdateWaiter {
                   .setType("AcceptedUpdateCompletedWorkflow")
                   .setNonRetryable(true))
           .build();
+  private static final Failure REJECTED_AFTER_RESET_FAILURE =
+      Errors.createServerFailure(
+          "A reset reapplied this update, and the new run did not accept it. Send it with a new update ID.",
+          /* nonRetryable= */ true);
 
   private final LeaderCall call;
   private final String updateId;
@@ -71,11 +75,11 @@ final class UpdateWaiter {
   }
 
   /**
-   * Waits for the update that the transition {@code originalId} took, in the chain {@code
-   * firstRunId}. A {@code requestedRunId} of another chain gets the update of that run instead.
+   * Waits for the update of {@code delivery}, in the chain {@code firstRunId}. A {@code
+   * requestedRunId} of another chain gets the update of that run instead.
    */
   CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfChain(
-      TransitionId originalId, String firstRunId, String requestedRunId) {
+      UpdateDelivery delivery, String firstRunId, String requestedRunId) {
     Partition partition = call.getPartition();
     CompletableFuture<Boolean> isSameChain =
         requestedRunId.isEmpty()
@@ -84,12 +88,45 @@ final class UpdateWaiter {
                 .readRun(call.getKey(), requestedRunId)
                 .thenApply(run -> Runs.getFirstRunId(run).equals(firstRunId));
     return isSameChain.thenCompose(
-        isSame -> isSame ? findOriginalUpdate(originalId) : findUpdate(requestedRunId));
+        isSame -> isSame ? findOriginalUpdate(delivery) : findUpdate(requestedRunId));
   }
 
-  /** Waits for the update that the transition {@code originalId} took. */
-  CompletableFuture<UpdateWorkflowExecutionResponse> findOriginalUpdate(TransitionId originalId) {
-    return findOriginalRunId(originalId).thenCompose(this::findUpdate);
+  /** Waits for the update of {@code delivery} in the last run that received it. */
+  CompletableFuture<UpdateWorkflowExecutionResponse> findOriginalUpdate(UpdateDelivery delivery) {
+    if (delivery.resetRunIds().isEmpty()) {
+      return findOriginalRunId(delivery.transitionId()).thenCompose(this::findUpdate);
+    }
+    return call.getPartition()
+        .getHistoryReader()
+        .readRunEvents(
+            call.getKey(), delivery.resetRunIds().getFirst(), (_, event) -> isAdmission(event))
+        .exceptionallyCompose(this::reportDeletedRun)
+        .thenCompose(
+            history ->
+                Updates.hasUpdate(history.run(), updateId)
+                        || history.events().stream().anyMatch(this::isAdmission)
+                    ? awaitUpdateOfResetRun(removePayloads(history.run()))
+                    : findOriginalUpdate(delivery.dropNewestResetRun()));
+  }
+
+  private boolean isAdmission(HistoryEvent event) {
+    return event
+        .getWorkflowExecutionUpdateAdmittedEventAttributes()
+        .getRequest()
+        .getMeta()
+        .getUpdateId()
+        .equals(updateId);
+  }
+
+  /** A run keeps the failure of a rejection only until its next workflow task completes. */
+  private CompletableFuture<UpdateWorkflowExecutionResponse> awaitUpdateOfResetRun(RunState run) {
+    ApiException missingError = Errors.createNotFound(REJECTED_AFTER_RESET_FAILURE.getMessage());
+    return awaitUpdate(run.getRunId(), missingError)
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getStatus().equals(missingError.getStatus())
+                    ? completedFuture(buildResponse(run, toOutcome(REJECTED_AFTER_RESET_FAILURE)))
+                    : failedFuture(failure));
   }
 
   private CompletableFuture<String> findOriginalRunId(TransitionId originalId) {
@@ -99,15 +136,17 @@ final class UpdateWaiter {
         .readTransition(call.getKey(), originalId)
         .thenCompose(transition -> partition.readRun(call.getKey(), getRunIdOfUpdate(transition)))
         .thenApply(RunState::getRunId)
-        .exceptionallyCompose(
-            failure ->
-                failedFuture(
-                    ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
-                        ? new ApiException(
-                            Code.FAILED_PRECONDITION,
-                            "Update %s was sent to an earlier run of this workflow. That run and the update's result have been deleted."
-                                .formatted(updateId))
-                        : failure));
+        .exceptionallyCompose(this::reportDeletedRun);
+  }
+
+  private <T> CompletableFuture<T> reportDeletedRun(Throwable failure) {
+    return failedFuture(
+        ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+            ? new ApiException(
+                Code.FAILED_PRECONDITION,
+                "Update %s was sent to an earlier run of this workflow. That run and the update's result have been deleted."
+                    .formatted(updateId))
+            : failure);
   }
 
   /** A re-injection can admit the update to a run that the same transition has reopened. */
