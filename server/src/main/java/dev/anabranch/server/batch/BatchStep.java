@@ -61,7 +61,8 @@ final class BatchStep implements JobStep {
               update.getDecision().claimVersion();
               return new Claim(
                   BatchJobs.loadOpenJob(update.getDecision().getRun()),
-                  update.getDecision().getFailoverVersion());
+                  update.getDecision().getFailoverVersion(),
+                  partition.getWriteGate().hasOpenLagWindow(key.namespaceId()));
             })
         .thenCompose(
             claim ->
@@ -137,7 +138,13 @@ final class BatchStep implements JobStep {
     }
     BatchTarget.Builder applied = target.toBuilder().clearAwaitedId();
     applied.getAwaitedIdBuilder().setFailoverVersion(claim.failoverVersion());
-    return applyToTarget(claim.job(), target, cutoffMillis)
+    return canStartBeStranded(claim, target)
+        .thenCompose(
+            canBeStranded ->
+                canBeStranded
+                    ? CompletableFuture.completedFuture(Outcome.FAILED)
+                    : applyToTarget(claim.job(), target, cutoffMillis))
+        .exceptionally(BatchStep::classifyFailure)
         .thenCompose(
             outcome ->
                 outcome == Outcome.COMPLETED && EffectConfirmations.isRequired(claim.job())
@@ -156,13 +163,37 @@ final class BatchStep implements JobStep {
                 new Result(
                     target.toBuilder().setAwaitedId(id).build(),
                     id.equals(TransitionIds.NONE) ? Outcome.COMPLETED : Outcome.PENDING))
+        .exceptionally(failure -> new Result(target, classifyFailure(failure)));
+  }
+
+  private static Outcome classifyFailure(Throwable failure) {
+    return ServerCalls.isPermanentFailure(Futures.requireApiException(failure))
+        ? Outcome.FAILED
+        : Outcome.PENDING;
+  }
+
+  /**
+   * Completes with whether the request names {@code target}, and this site lacks it in an open lag
+   * window.
+   */
+  private CompletableFuture<Boolean> canStartBeStranded(Claim claim, BatchTarget target) {
+    StartBatchOperationRequest batch = claim.job().definition().getBatch();
+    if (!claim.hasOpenLagWindow()
+        || !batch.getVisibilityQuery().isEmpty()
+        || target.hasAwaitedId()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return calls
+        .describeRun(batch.getNamespace(), target.getExecution())
+        .thenApply(_ -> false)
         .exceptionally(
-            failure ->
-                new Result(
-                    target,
-                    ServerCalls.isPermanentFailure(Futures.requireApiException(failure))
-                        ? Outcome.FAILED
-                        : Outcome.PENDING));
+            failure -> {
+              ApiException error = Futures.requireApiException(failure);
+              if (error.getCode() != Code.NOT_FOUND) {
+                throw error;
+              }
+              return true;
+            });
   }
 
   /** As in Temporal, a run that is gone counts as completed. */
@@ -275,7 +306,7 @@ final class BatchStep implements JobStep {
   }
 
   /** The job as a step has read it, and the failover version under which that step runs. */
-  private record Claim(Job job, long failoverVersion) {}
+  private record Claim(Job job, long failoverVersion, boolean hasOpenLagWindow) {}
 
   private record Result(BatchTarget target, Outcome outcome) {}
 

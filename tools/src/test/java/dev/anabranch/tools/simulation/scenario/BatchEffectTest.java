@@ -103,6 +103,29 @@ final class BatchEffectTest {
   }
 
   @Test
+  void namedWorkflowWhoseStartIsStrandedCountsAsFailed() {
+    east.startWorkflow("open", AWAIT_END);
+    east.startWorkflow("closed", AWAIT_END);
+    east.terminateWorkflow("closed");
+    scenario.awaitReplication();
+    scenario.getSite("east").holdReplication();
+    east.startWorkflow("stranded", AWAIT_END);
+    west.failOverByForce();
+    StartBatchOperationRequest.Builder request = createReset("");
+    request.getTerminationOperationBuilder();
+    for (String workflowId : List.of("open", "closed", "stranded")) {
+      request.addExecutionsBuilder().setWorkflowId(workflowId);
+    }
+
+    west.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(describeBatch(west).getCompleteOperationCount()).isEqualTo(2);
+    assertThat(describeBatch(west).getFailureOperationCount()).isEqualTo(1);
+  }
+
+  @Test
   void batchCompletesOnceItsResetsAreConfirmed() {
     startWorkflows(AWAIT_END);
     NetworkFault hold = scenario.getSite("east").holdReplication();
