@@ -27,6 +27,9 @@ import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
+import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.PartitionStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,12 +51,14 @@ import org.slf4j.LoggerFactory;
  * removal of a message from an outbox can survive its effect. The active site therefore scans the
  * namespace once, and repeats each such message, and the start of each child that will report no
  * result. It writes to no other workflow, because that would roll back a stranded tail.
+ * A partition scans again if it later receives more entries from before the loss.
  */
 final class PendingChildCheck implements GroupLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(PendingChildCheck.class);
   private static final int PAGE_SIZE = 256;
   private static final int PAGE_COST = 4 * PAGE_SIZE;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration TAIL_POLL_INTERVAL = Duration.ofSeconds(10);
   private static final Set<Code> TRANSIENT_CODES =
       Set.of(Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED, Code.RESOURCE_EXHAUSTED, Code.ABORTED);
 
@@ -63,6 +68,7 @@ final class PendingChildCheck implements GroupLeader {
   private final Set<String> scannedNamespaceIds = new HashSet<>();
 
   private final Map<String, LostEffects> effectsByNamespace = new HashMap<>();
+  private final Map<String, ChildCheckProgress> completedScansByNamespace = new HashMap<>();
 
   private record Page(
       List<WorkflowKey> senderKeys,
@@ -120,21 +126,25 @@ final class PendingChildCheck implements GroupLeader {
       endScan(namespaceId);
       return;
     }
+    ChildCheckProgress initial = createProgress(namespaceId, lossVersion);
     Futures.handleOnLoop(
         partition.getSession().getLoop(),
         partition
             .getSession()
-            .read(reader -> readProgress(reader, namespaceId, lossVersion))
+            .read(reader -> readProgress(reader, namespaceId, initial))
             .thenCompose(
                 progress ->
                     progress.getComplete()
-                        ? completedFuture(true)
+                        ? completedFuture(progress)
                         : loadEffects(namespaceId, lossVersion)
                             .thenCompose(effects -> checkPage(namespaceId, progress, effects))
-                            .thenApply(_ -> false)),
-        wasComplete -> {
-          if (wasComplete && getLossVersion(namespaceId) == lossVersion) {
+                            .thenApply(_ -> progress)),
+        progress -> {
+          if (progress.getComplete() && getLossVersion(namespaceId) == lossVersion) {
             endScan(namespaceId);
+            if (completedScansByNamespace.put(namespaceId, progress) == null) {
+              scheduleTailPoll(namespaceId, /* siteEntryCount= */ 0);
+            }
           } else {
             checkNextPage(namespaceId);
           }
@@ -144,6 +154,70 @@ final class PendingChildCheck implements GroupLeader {
                 .getSession()
                 .getLoop()
                 .schedule(RETRY_DELAY, () -> checkNextPage(namespaceId)));
+  }
+
+  private void scheduleTailPoll(String namespaceId, long siteEntryCount) {
+    partition.getSession().getLoop().schedule(TAIL_POLL_INTERVAL, () -> pollTail(namespaceId, siteEntryCount));
+  }
+
+  /**
+   * Repeats a completed scan if a tail has arrived since it began. The tails of the targets can be
+   * slower, so the entries of all partitions must still number {@code previousSiteEntryCount}.
+   */
+  private void pollTail(String namespaceId, long previousSiteEntryCount) {
+    ChildCheckProgress completed = Objects.requireNonNull(completedScansByNamespace.get(namespaceId));
+    long lossVersion = completed.getLossVersion();
+    if (getLossVersion(namespaceId) != lossVersion || !partition.getWriteGate().isWritable(namespaceId)) {
+      completedScansByNamespace.remove(namespaceId);
+      return;
+    }
+    ChildCheckProgress initial = createProgress(namespaceId, lossVersion);
+    if (initial.getEntryCount() <= completed.getEntryCount()) {
+      scheduleTailPoll(namespaceId, /* siteEntryCount= */ 0);
+      return;
+    }
+    Futures.handleOnLoop(
+        partition.getSession().getLoop(),
+        client.readStatuses(namespaceId),
+        statuses -> {
+          long siteEntryCount = countSiteEntries(statuses, lossVersion);
+          if (siteEntryCount == previousSiteEntryCount && scannedNamespaceIds.add(namespaceId)) {
+            restartScan(namespaceId, initial);
+          } else {
+            scheduleTailPoll(namespaceId, siteEntryCount);
+          }
+        },
+        _ -> scheduleTailPoll(namespaceId, /* siteEntryCount= */ 0));
+  }
+
+  private void restartScan(String namespaceId, ChildCheckProgress initial) {
+    completedScansByNamespace.remove(namespaceId);
+    Futures.handleOnLoop(
+        partition.getSession().getLoop(),
+        storeProgress(namespaceId, initial),
+        _ -> checkNextPage(namespaceId),
+        _ -> checkNextPage(namespaceId));
+  }
+
+  private ChildCheckProgress createProgress(String namespaceId, long lossVersion) {
+    List<Watermark> watermarks = partition.getWriteGate().listCommittedWatermarks(namespaceId);
+    return ChildCheckProgress.newBuilder()
+        .setLossVersion(lossVersion)
+        .setEntryCount(countEntriesBefore(watermarks, lossVersion))
+        .build();
+  }
+
+  private static long countSiteEntries(List<PartitionStatus> statuses, long lossVersion) {
+    return countEntriesBefore(
+        statuses.stream().flatMap(status -> status.getLogsList().stream()).map(LogStatus::getWatermark).toList(),
+        lossVersion);
+  }
+
+  private static long countEntriesBefore(List<Watermark> watermarks, long version) {
+    return watermarks.stream()
+        .filter(watermark -> watermark.getFailoverVersion() < version)
+        .mapToLong(Watermark::getSequence)
+        .sum();
   }
 
   private void endScan(String namespaceId) {
@@ -272,15 +346,13 @@ final class PendingChildCheck implements GroupLeader {
   }
 
   private static ChildCheckProgress readProgress(
-      KeyValueReader reader, String namespaceId, long lossVersion) {
+      KeyValueReader reader, String namespaceId, ChildCheckProgress initial) {
     byte[] row = reader.get(buildProgressKey(namespaceId));
     ChildCheckProgress stored =
         row == null
             ? ChildCheckProgress.getDefaultInstance()
             : StoredRows.parseRow(ChildCheckProgress.parser(), row);
-    return stored.getLossVersion() == lossVersion
-        ? stored
-        : ChildCheckProgress.newBuilder().setLossVersion(lossVersion).build();
+    return stored.getLossVersion() == initial.getLossVersion() ? stored : initial;
   }
 
   private static Page readPage(

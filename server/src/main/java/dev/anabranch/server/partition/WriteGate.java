@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -107,6 +108,9 @@ public interface WriteGate {
 
   /** Returns the source version of each failover whose window is open in that sense. */
   List<Long> listAwaitedVersions(String namespaceId);
+
+  /** Returns the committed end of each origin log of the namespace. */
+  List<Watermark> listCommittedWatermarks(String namespaceId);
 
   /**
    * Returns whether one of {@code segments} reaches into such a window whose entries are still

@@ -246,6 +246,11 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
+  public List<Watermark> listCommittedWatermarks(String namespaceId) {
+    return logs.listCommittedWatermarks(namespaceId);
+  }
+
+  @Override
   public boolean hasPartialTail(String namespaceId, List<HistorySegment> segments) {
     OriginLog latest = logs.findLatestLog(namespaceId);
     if (latest == null) {

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West is the only site that remains, and one of its partitions has lagged behind the other. */
 class PendingChildCheckTest extends ThreeSiteFixture {
@@ -81,9 +80,6 @@ class PendingChildCheckTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The scan is not repeated for a tail that arrives after it",
-      withExceptions = AssertionError.class)
   void signalsArriveOnceAfterALaterRestoreOfANewerBackup(
       @TempDir Path olderDirectory, @TempDir Path newerDirectory) throws IOException {
     scenario.expectLossOfConfirmedHistory();
