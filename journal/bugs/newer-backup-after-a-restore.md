@@ -12,3 +12,13 @@
   had handed over its history before it was lost.
 - **Remaining.** The check misses a namespace that has since gained a site with older disks: `muchNewerBackupLosesNoWorkflowAfterASiteHasJoined` is an expected failure. No fix was tried.
   From the code, it also misses a restore that an earlier release recorded.
+
+## Mistakes in the first fix
+
+An independent tester (a model) showed both on real processes.
+
+- **It refused an ordinary restore of one site,** if its only peer had been restored earlier and had caught up from it. Each replacement now records the sites that had a lease, and counts as a loss
+  only if none of them had the data. See `muchNewerBackupIsAcceptedIfItsOnlyPeerHasCaughtUpFromItsSite`. From the code, the check therefore misses a source that is lost before that catch-up ends,
+  and still refuses if the source had no lease at the registration and handed over later.
+- **It accepted a backup that was taken at the retired site after the restore,** with the same old rows. A backup from after the retirement now counts as data from its site's last registration.
+  See `backupOfARetiredSiteFromAfterTheRestoreIsRefused`. From the code, one that is taken between the restore and the retirement still passes.

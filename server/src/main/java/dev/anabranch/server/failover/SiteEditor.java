@@ -65,6 +65,7 @@ final class SiteEditor {
             createSuccessor(previous, command, change.getRevision()),
             previous,
             command,
+            deploymentSites.stream().filter(monitor::hasLease).toList(),
             clock.getWallClockMillis());
     change.putSite(MetadataVoterRecords.addVoters(change, successor, command));
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
@@ -164,7 +165,8 @@ final class SiteEditor {
           Code.FAILED_PRECONDITION,
           "Site " + site + " is not known to be down. Stop it before you retire it.");
     }
-    change.putSite(record.toBuilder().setRetired(true).build());
+    change.putSite(
+        record.toBuilder().setRetired(true).setRetireMillis(clock.getWallClockMillis()).build());
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (!namespace.getReplicated() || !namespace.getSitesList().contains(site)) {
         continue;

@@ -9,7 +9,12 @@ import dev.anabranch.protocol.namespace.SiteReplacement;
 import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Refuses a backup whose garbage-collection watermarks a restore of the other sites has made
@@ -27,7 +32,11 @@ final class SiteReplacements {
 
   /** Returns {@code successor} with the replacements of {@code previous}, and its own. */
   static SiteRecord addReplacement(
-      SiteRecord successor, SiteRecord previous, RegisterSiteCommand command, long nowMillis) {
+      SiteRecord successor,
+      SiteRecord previous,
+      RegisterSiteCommand command,
+      List<String> liveSites,
+      long nowMillis) {
     if (previous.getIncarnation() == 0) {
       return successor;
     }
@@ -38,6 +47,7 @@ final class SiteReplacements {
         .addReplacements(
             SiteReplacement.newBuilder()
                 .setRegisterMillis(nowMillis)
+                .addAllLiveSites(liveSites)
                 .setBackupMillis(command.getBackupMillis()))
         .build();
   }
@@ -72,24 +82,46 @@ final class SiteReplacements {
   }
 
   /**
-   * Returns the time of the newest backup with which the other sites of {@code namespace} have
-   * replaced the disks that they had at the backup of {@code command}. It is zero if one still has
-   * those disks, or if none has used a backup.
+   * Returns the time of the newest backup from which the other sites of {@code namespace} have
+   * continued without the data that they had at the backup of {@code command}. It is zero if one
+   * still has that data, or has fetched it from a live site, or if none has used a backup.
    */
   private static long findRestoredMillis(
       DirectorySnapshot directory, NamespaceRecord namespace, RegisterSiteCommand command) {
-    List<List<SiteReplacement>> replacementsBySite =
-        namespace.getSitesList().stream()
-            .filter(site -> !site.equals(command.getSite()))
-            .map(site -> listReplacementsAfter(directory.getSite(site), command.getBackupMillis()))
+    long dataMillis =
+        getDataMillis(directory.getSite(command.getSite()), command.getBackupMillis());
+    Set<String> sitesWithData = new TreeSet<>(namespace.getSitesList());
+    sitesWithData.addAll(namespace.getRetiredSitesList());
+    List<Map.Entry<String, SiteReplacement>> replacements =
+        sitesWithData.stream()
+            .flatMap(
+                site ->
+                    listReplacementsAfter(directory.getSite(site), dataMillis).stream()
+                        .map(replacement -> Map.entry(site, replacement)))
+            .sorted(Comparator.comparingLong(entry -> entry.getValue().getRegisterMillis()))
             .toList();
-    if (replacementsBySite.stream().anyMatch(List::isEmpty)) {
-      return 0;
+    long restoredMillis = 0;
+    for (Map.Entry<String, SiteReplacement> entry : replacements) {
+      String site = entry.getKey();
+      boolean hadData = sitesWithData.remove(site);
+      if (!Collections.disjoint(sitesWithData, entry.getValue().getLiveSitesList())) {
+        sitesWithData.add(site);
+      } else if (hadData && !site.equals(command.getSite())) {
+        restoredMillis = Math.max(restoredMillis, entry.getValue().getBackupMillis());
+      }
     }
-    return replacementsBySite.stream()
-        .mapToLong(replacements -> replacements.getFirst().getBackupMillis())
-        .max()
-        .orElse(0);
+    sitesWithData.remove(command.getSite());
+    return Collections.disjoint(sitesWithData, namespace.getSitesList()) ? restoredMillis : 0;
+  }
+
+  /** A backup that was taken at a retired site can have rows as old as its last registration. */
+  private static long getDataMillis(SiteRecord site, long backupMillis) {
+    if (site.getRetireMillis() == 0 || backupMillis < site.getRetireMillis()) {
+      return backupMillis;
+    }
+    return site.getReplacementsCount() == 0
+        ? 0
+        : site.getReplacementsList().getLast().getRegisterMillis();
   }
 
   private static List<SiteReplacement> listReplacementsAfter(SiteRecord site, long timeMillis) {

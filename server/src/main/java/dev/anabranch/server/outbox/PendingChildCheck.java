@@ -15,6 +15,9 @@ import dev.anabranch.protocol.outbox.CheckChildRequest;
 import dev.anabranch.protocol.outbox.CheckChildResponse;
 import dev.anabranch.protocol.outbox.ChildCheckProgress;
 import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.namespace.NamespaceDirectory;
@@ -27,9 +30,6 @@ import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
-import dev.anabranch.protocol.replication.Watermark;
-import dev.anabranch.protocol.replication.LogStatus;
-import dev.anabranch.protocol.replication.PartitionStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,8 +50,8 @@ import org.slf4j.LoggerFactory;
  * <p>Each can lose confirmed history, and a standby's partitions replicate independently. So the
  * removal of a message from an outbox can survive its effect. The active site therefore scans the
  * namespace once, and repeats each such message, and the start of each child that will report no
- * result. It writes to no other workflow, because that would roll back a stranded tail.
- * A partition scans again if it later receives more entries from before the loss.
+ * result. It writes to no other workflow, because that would roll back a stranded tail. A partition
+ * scans again if it later receives more entries from before the loss.
  */
 final class PendingChildCheck implements GroupLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(PendingChildCheck.class);
@@ -157,7 +157,10 @@ final class PendingChildCheck implements GroupLeader {
   }
 
   private void scheduleTailPoll(String namespaceId, long siteEntryCount) {
-    partition.getSession().getLoop().schedule(TAIL_POLL_INTERVAL, () -> pollTail(namespaceId, siteEntryCount));
+    partition
+        .getSession()
+        .getLoop()
+        .schedule(TAIL_POLL_INTERVAL, () -> pollTail(namespaceId, siteEntryCount));
   }
 
   /**
@@ -165,9 +168,11 @@ final class PendingChildCheck implements GroupLeader {
    * slower, so the entries of all partitions must still number {@code previousSiteEntryCount}.
    */
   private void pollTail(String namespaceId, long previousSiteEntryCount) {
-    ChildCheckProgress completed = Objects.requireNonNull(completedScansByNamespace.get(namespaceId));
+    ChildCheckProgress completed =
+        Objects.requireNonNull(completedScansByNamespace.get(namespaceId));
     long lossVersion = completed.getLossVersion();
-    if (getLossVersion(namespaceId) != lossVersion || !partition.getWriteGate().isWritable(namespaceId)) {
+    if (getLossVersion(namespaceId) != lossVersion
+        || !partition.getWriteGate().isWritable(namespaceId)) {
       completedScansByNamespace.remove(namespaceId);
       return;
     }
@@ -209,7 +214,10 @@ final class PendingChildCheck implements GroupLeader {
 
   private static long countSiteEntries(List<PartitionStatus> statuses, long lossVersion) {
     return countEntriesBefore(
-        statuses.stream().flatMap(status -> status.getLogsList().stream()).map(LogStatus::getWatermark).toList(),
+        statuses.stream()
+            .flatMap(status -> status.getLogsList().stream())
+            .map(LogStatus::getWatermark)
+            .toList(),
         lossVersion);
   }
 

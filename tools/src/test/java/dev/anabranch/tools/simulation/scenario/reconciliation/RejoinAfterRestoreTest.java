@@ -168,6 +168,45 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     assertThat(getSignals(east)).containsExactly(signal);
   }
 
+  @Test
+  void muchNewerBackupIsAcceptedIfItsOnlyPeerHasCaughtUpFromItsSite() throws IOException {
+    requestSites("east", "west");
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    String signal = sendSignal(east, "after-backup");
+    scenario.runFor(SETTLING_TIME);
+    SimulatedBackup westBackup = createBackup(west, "west");
+    eastBackup.restoreSite(east, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+
+    retireAndRestoreWest(westBackup);
+
+    assertThat(getSignals(west)).containsExactly(signal);
+  }
+
+  @Test
+  void backupOfARetiredSiteFromAfterTheRestoreIsRefused() throws IOException {
+    String runId = startReplicated(AWAIT_RELEASE);
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    deleteRun(east, runId);
+    scenario.runFor(Duration.ofMinutes(3));
+    var westImages = west.copyDisks();
+    String signal = sendSignal(restoreAllSites(eastBackup, /* retiresWest= */ true), "restored");
+    var isolation = west.isolate();
+    west.restoreDisks(westImages, /* hasRestoredOption= */ false);
+    scenario.runFor(SETTLING_TIME);
+    SimulatedBackup westBackup = createBackup(west, "west");
+    west.killNodes();
+    isolation.heal();
+
+    west.expectSecondFounding();
+    westBackup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isZero();
+    assertThat(getSignals(east)).containsExactly(signal);
+  }
+
   private void retireAndRestoreWest(SimulatedBackup backup) throws IOException {
     east.getClient().failOverGracefully();
     west.killNodes();
