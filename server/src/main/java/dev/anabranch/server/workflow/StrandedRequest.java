@@ -20,6 +20,8 @@ import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowRows;
 import dev.anabranch.server.workflow.LeaderCall.NotFoundContext;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
@@ -153,7 +155,15 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
     return request instanceof RequestCancelWorkflowExecutionRequest
         || request instanceof TerminateWorkflowExecutionRequest
         || request instanceof UpdateWorkflowExecutionRequest
-        || request instanceof PollWorkflowExecutionUpdateRequest;
+        || request instanceof PollWorkflowExecutionUpdateRequest
+        || canUpdateExistingChain();
+  }
+
+  /** Any other update-with-start reaches only the chain that it starts. */
+  private boolean canUpdateExistingChain() {
+    return request instanceof ExecuteMultiOperationRequest operations
+        && operations.getOperations(0).getStartWorkflow().getWorkflowIdConflictPolicy()
+            == WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
   }
 
   /** Returns whether an earlier site is known to have had an open run where its stored log ends. */

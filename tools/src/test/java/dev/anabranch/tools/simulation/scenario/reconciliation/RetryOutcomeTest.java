@@ -3,10 +3,12 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
+import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.Message;
+import com.google.rpc.Code;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
@@ -169,6 +171,41 @@ class RetryOutcomeTest extends ThreeSiteFixture {
   void retryOfAnUpdateWithStartDoesNotUpdateALaterChain() {
     east.startWorker();
     var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    var request = createUpdateWithStart();
+    var expected = east.getClient().call(method, request.build());
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+
+    assertThat(east.getClient().call(method, request.build())).isEqualTo(expected);
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+  }
+
+  @Test
+  void retryOfAnUpdateWithStartIsUnavailableWhileAStrandedSignalCanReopenTheRun() {
+    var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    var request = createUpdateWithStart();
+    request
+        .getOperationsBuilder(0)
+        .getStartWorkflowBuilder()
+        .setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE);
+    east.holdReplication();
+    east.startWorker();
+    east.getClient().call(method, request.build());
+    sendSignal(east, "reopens the run");
+    central.getClient().failOverByForce();
+    central.startWorker();
+    sendSignal(central, "release");
+    central.getClient().awaitResult(WORKFLOW_ID);
+
+    var error = catchApiException(() -> central.getClient().callOnce(method, request.build()));
+
+    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
+    finishScenario();
+    var response = central.getClient().call(method, request.build());
+    assertThat(response.getResponses(1).getUpdateWorkflow().getOutcome()).isEqualTo(success);
+  }
+
+  private ExecuteMultiOperationRequest.Builder createUpdateWithStart() {
     var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(update.getNamespace());
     request
         .addOperationsBuilder()
@@ -179,12 +216,7 @@ class RetryOutcomeTest extends ThreeSiteFixture {
                 .toBuilder()
                 .setWorkflowIdConflictPolicy(WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING));
     request.addOperationsBuilder().setUpdateWorkflow(update);
-    var expected = east.getClient().call(method, request.build());
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-
-    assertThat(east.getClient().call(method, request.build())).isEqualTo(expected);
-    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+    return request;
   }
 
   private void terminateAtBothSites(String secondReason) {
