@@ -86,6 +86,20 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
         .isEqualTo(Code.UNAVAILABLE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The last site cannot tell that no other site has edited the schedule",
+      withExceptions = ApiException.class)
+  void lastSiteDescribesAScheduleForACallWithDefaultHeaders() {
+    createSchedule();
+    scenario.awaitReplication();
+    east.killNodes();
+    central.killNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(describeSchedule(west).hasSchedule()).isTrue();
+  }
+
   /** An SDK's update of a schedule writes back the description, including its paused state. */
   @ParameterizedTest
   @ValueSource(strings = {"west", "east"})
