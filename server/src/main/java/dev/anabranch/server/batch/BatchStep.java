@@ -94,8 +94,7 @@ final class BatchStep implements JobStep {
         progress.getTotalCount() == 0
             ? targets.countRuns()
             : CompletableFuture.completedFuture(progress.getTotalCount());
-    // A site of an earlier release stores no cutoff.
-    long cutoffMillis = Math.max(progress.getMaxStartTimeMillis(), progress.getStartTimeMillis());
+    long cutoffMillis = BatchCutoffs.getCutoffMillis(progress);
     return totalCount
         .thenApply(
             count ->

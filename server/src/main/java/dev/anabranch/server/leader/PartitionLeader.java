@@ -11,6 +11,7 @@ import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.reconciliation.PartitionReconciliation;
 import dev.anabranch.server.replication.PartitionReplication;
 import dev.anabranch.server.replication.ReplicationContext;
+import dev.anabranch.server.retention.ExpiryLimit;
 import dev.anabranch.server.retention.PartitionRetention;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.ArrayList;
@@ -40,7 +41,8 @@ public final class PartitionLeader implements GroupLeader {
       PartitionContext context,
       ReplicationContext node,
       PartitionReplication replication,
-      StoredState stored) {
+      StoredState stored,
+      ExpiryLimit expiryLimit) {
     this.replication = replication;
     store =
         new WorkflowStore(
@@ -55,13 +57,15 @@ public final class PartitionLeader implements GroupLeader {
             store,
             replication::getAcknowledgementState,
             node.router(),
-            node.topology().getPartitionCount());
+            node.topology().getPartitionCount(),
+            expiryLimit);
   }
 
   static CompletableFuture<PartitionLeader> open(
       LeaderSession session,
       PartitionContext context,
       ReplicationContext replicationContext,
+      ExpiryLimit expiryLimit,
       List<Function<Partition, ? extends GroupLeader>> serviceFactories) {
     CompletableFuture<StoredState> storedState =
         session.read(
@@ -74,7 +78,7 @@ public final class PartitionLeader implements GroupLeader {
         .thenCombine(
             storedState,
             (replication, stored) ->
-                new PartitionLeader(session, context, replicationContext, replication, stored)
+                new PartitionLeader(session, context, replicationContext, replication, stored, expiryLimit)
                     .start(serviceFactories));
   }
 

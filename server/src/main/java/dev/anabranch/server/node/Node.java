@@ -19,6 +19,7 @@ import dev.anabranch.server.backup.BackupApi;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.backup.SnapshotService;
 import dev.anabranch.server.batch.BatchCalls;
+import dev.anabranch.server.batch.BatchCutoffs;
 import dev.anabranch.server.batch.BatchJobs;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.console.ConsoleGateway;
@@ -140,6 +141,7 @@ public final class Node implements AutoCloseable {
 
   private PartitionHost createPartitionHost(NodeConfig config, NodeEnvironment environment)
       throws IOException {
+    var calls = new ServerCalls(api, environment.runtime().getClock(), failover.getDirectory());
     return new PartitionHost(
         createReplicationContext(environment.runtime(), config),
         createPartitionOptions(config, environment),
@@ -147,7 +149,8 @@ public final class Node implements AutoCloseable {
         (decision, input) ->
             InputIds.isBatchStop(input.getReceipt().getInputId())
                 ? BatchJobs.reinjectStop(decision, input)
-                : ScheduleEdits.reinjectEdit(decision, input));
+                : ScheduleEdits.reinjectEdit(decision, input),
+        new BatchCutoffs(calls)::readOldestCutoffMillis);
   }
 
   private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {

@@ -48,10 +48,11 @@ public final class PartitionRetention {
       WorkflowStore store,
       BiFunction<String, TransitionId, AcknowledgementState> settlements,
       GroupRouter router,
-      int partitionCount) {
+      int partitionCount,
+      ExpiryLimit expiryLimit) {
     this.store = store;
     this.session = store.getSession();
-    this.expiry = new RunExpiry(store);
+    this.expiry = new RunExpiry(store, expiryLimit);
     this.rollbackExpiry = new RollbackExpiry(store);
     this.settlementReporter = new SettlementReporter(store, settlements);
     this.barrier = new SettlementBarrier(store, router, partitionCount);

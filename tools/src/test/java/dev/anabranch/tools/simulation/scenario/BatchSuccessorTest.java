@@ -4,25 +4,32 @@ import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.StopBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which runs a batch selects in a chain that continues after the batch's cutoff. */
 final class BatchSuccessorTest {
   private static final String JOB_ID = "recall";
   private static final String CALL_RATE_KEY = "anabranch.max-calls-per-second-per-node";
   private static final ScenarioOptions OPTIONS = SMALL.withSites(List.of("east"));
+  private static final ScenarioOptions SHORT_RETENTION =
+      OPTIONS.withSettings(SettingsUpdate.newBuilder().setRetention(Durations.fromSeconds(3)));
 
   /** The quote and the backslash must be escaped in a query. */
   private static final List<String> WORKFLOW_IDS =
@@ -106,6 +113,83 @@ final class BatchSuccessorTest {
     scenario.runFor(Duration.ofSeconds(5));
 
     assertThat(client.listRuns()).map(run -> run.getExecution().getWorkflowId()).isEmpty();
+  }
+
+  @Test
+  void batchThatOutlastsTheRetentionSignalsEachContinuedWorkflow() {
+    Scenario scenario = Scenario.start(SHORT_RETENTION);
+    ScenarioClient client = startWorkflows(scenario, new Step.Sleep(Duration.ofSeconds(4)));
+
+    startSlowSignalBatch(client);
+
+    assertThat(awaitCompletion(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
+    scenario.runFor(Duration.ofSeconds(6));
+    assertThat(client.listRuns())
+        .hasSameSizeAs(WORKFLOW_IDS)
+        .noneMatch(WorkflowExecutionInfo::hasCloseTime);
+    // The first page signaled a run that has now expired.
+    assertThat(WORKFLOW_IDS)
+        .map(workflowId -> countSignals(client, workflowId))
+        .containsOnly(0L, 1L)
+        .containsOnlyOnce(0L);
+  }
+
+  @Test
+  void batchRetainsOnlyRunsThatCloseAfterItsCutoffUntilItIsStopped() {
+    Scenario scenario = Scenario.start(SHORT_RETENTION);
+    ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("never"));
+    client.terminateWorkflow(WORKFLOW_IDS.get(0));
+    scenario.runFor(Duration.ofSeconds(1));
+    startSlowSignalBatch(client);
+    scenario.runFor(Duration.ofSeconds(1));
+    client.terminateWorkflow(WORKFLOW_IDS.get(1));
+    scenario.runFor(Duration.ofSeconds(15));
+    assertThat(client.listRuns())
+        .filteredOn(WorkflowExecutionInfo::hasCloseTime)
+        .map(run -> run.getExecution().getWorkflowId())
+        .containsExactly(WORKFLOW_IDS.get(1));
+
+    client.call(
+        WorkflowServiceGrpc.getStopBatchOperationMethod(),
+        StopBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId(JOB_ID)
+            .setReason("test")
+            .build());
+    scenario.runFor(Duration.ofSeconds(6));
+
+    assertThat(client.listRuns()).noneMatch(WorkflowExecutionInfo::hasCloseTime);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A batch finds a chain only through the run that was open at its cutoff",
+      withExceptions = AssertionError.class)
+  void batchSignalsAWorkflowWhoseEarlierRunAClientHasDeleted() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    ScenarioClient client = startWorkflows(scenario, new Step.Sleep(Duration.ofSeconds(4)));
+    startSlowSignalBatch(client);
+    scenario.runFor(Duration.ofSeconds(6));
+
+    for (WorkflowExecutionInfo run : client.listRuns()) {
+      if (run.hasCloseTime()) {
+        client.call(
+            WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+            DeleteWorkflowExecutionRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setWorkflowExecution(run.getExecution())
+                .build());
+      }
+    }
+
+    assertThat(awaitCompletion(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
+  }
+
+  private static void startSlowSignalBatch(ScenarioClient client) {
+    StartBatchOperationRequest.Builder request =
+        createRequest("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(0.2f);
+    request.getSignalOperationBuilder().setSignal("recalled");
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
   }
 
   private static Scenario startAtFormatVersion2() {
