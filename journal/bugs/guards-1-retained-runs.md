@@ -36,4 +36,5 @@
 - **Still open.** A purge reads all run rows, paced and in bounded memory, if it passes a losing branch or a run that was current when it was deleted, or while
   inputs are kept for a site that is behind the log. `purgeAfterThatOfACurrentRunReadsFewOfTheRetainedRuns` is expected to fail.
 
-With these fixes, the reproducer's rollback passed with 11,000 runs of 1 MB and heaps of 1 GiB. Its retention trigger was not run at that size.
+With these fixes, the reproducer's rollback passed with 11,000 runs of 1 MB and heaps of 1 GiB. So did its retention trigger. After a restart of those nodes
+with a retention of 1 s, 3,800 more runs expired in 153 s, until the trial was stopped. No node exited, and resident memory peaked at 1,095 MiB.

@@ -49,6 +49,11 @@ anabranch bench --dir cold --workload cold --driver protocol --size N --history-
 No result was wrong, no lease expired and no node was evicted, so H9 was not reproduced. It was first seen at 4,500 steps/s, and with stores of over 10 GiB, which these runs do not approach.
 The latency followed the other jobs: it was under 90 ms once they had ended.
 
+A third run had the second's settings, but heaps of 1 GiB, 96 MiB for the store and `--rate 300`, which is above what the four cores served. Another cluster shared them for the first 12 minutes.
+Resident memory peaked at 1,329 MiB, of about 1,840 allowed. No lease expired, and all 1,297 results were right. **Healthy nodes were evicted three times:** one for its CPU, 2 s after its start, for 27 s,
+and two for their network in the last minutes, for 17 and 21 s, at round trips of 33 ms beside 5 to 7 ms. So H9 remains. Throughput fell from 156 to 52 steps/s, a backlog of over 44,000 activities formed,
+and steps took up to 23 minutes. The backlog drained 7 minutes after the load had ended. The load counted 103 repeated steps, which were not diagnosed.
+
 ## U1
 
 It is not a hang. In 27 workflows of `fanout` with autoscaling pollers, 63 of 173 workflow tasks failed, at most 3 per workflow, and all because over 100 events arrived during the task.

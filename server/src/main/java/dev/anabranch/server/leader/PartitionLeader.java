@@ -78,7 +78,8 @@ public final class PartitionLeader implements GroupLeader {
         .thenCombine(
             storedState,
             (replication, stored) ->
-                new PartitionLeader(session, context, replicationContext, replication, stored, expiryLimit)
+                new PartitionLeader(
+                        session, context, replicationContext, replication, stored, expiryLimit)
                     .start(serviceFactories));
   }
 
