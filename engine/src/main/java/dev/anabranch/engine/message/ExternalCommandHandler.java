@@ -119,6 +119,7 @@ public final class ExternalCommandHandler {
       var attributes =
           request
               .setEventType(EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)
+              .setVersion(decision.getFailoverVersion())
               .getWorkflowExecutionSignaledEventAttributesBuilder()
               .setSignalName(signal.getSignalName())
               .setIdentity(Runs.SERVER_IDENTITY)

@@ -256,7 +256,7 @@ final class MessageDelivery {
     }
     if (reply.getOutcome() == Outcome.OUTCOME_NOT_FOUND
         && closedRun.isEmpty()
-        && canReceiveTail(decision)) {
+        && (canReceiveTail(decision) || canDeliveryBeStranded(update))) {
       return response.setTargetMayBeStranded(true);
     }
     if (message.hasChildResultEvent() && decision.getState().hasTipId()) {
@@ -277,6 +277,20 @@ final class MessageDelivery {
   private boolean canReceiveTail(Decision decision) {
     return decision.getState().getTipId().getFailoverVersion() < decision.getFailoverVersion()
         && partition.getWriteGate().hasOpenLagWindow(key.namespaceId());
+  }
+
+  /**
+   * Returns whether an earlier site can have delivered this signal, whose sender awaits the reply.
+   * The event has the failover version of its enqueueing, or 0 if an earlier release enqueued it.
+   */
+  private boolean canDeliveryBeStranded(WorkflowTransaction update) {
+    long version = message.getRequestEvent().getVersion();
+    return message.getRequestEvent().hasWorkflowExecutionSignaledEventAttributes()
+        && message.getInitiatedEventId() != 0
+        && version < request.getFailoverVersion()
+        && (update.mayHavePendingInputs()
+            || partition.getWriteGate().listAwaitedVersions(key.namespaceId()).stream()
+                .anyMatch(awaitedVersion -> version <= awaitedVersion));
   }
 
   /** Saves the sender a call and a transition if the namespace has one site. */

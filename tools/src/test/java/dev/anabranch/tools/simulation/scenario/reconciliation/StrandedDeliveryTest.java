@@ -1,0 +1,99 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A workflow's signal finds its target closed at the new site. */
+class StrandedDeliveryTest extends PaymentFixture {
+  private static final String SENDER_ID = "sender";
+
+  @BeforeEach
+  void startWorkflows() {
+    startReplicated(AWAIT_RELEASE);
+    issueCommand(east, WORKFLOW_ID);
+  }
+
+  @Test
+  void senderWaitsForTheStrandedDelivery() {
+    strandDeliveryAndCloseTarget();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    finishScenario();
+
+    assertThat(listLateSignalIds(central)).hasSize(1);
+    assertThat(getSenderEventTypes()).contains(EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A sender waits for a tail for only 60 s",
+      withExceptions = AssertionError.class)
+  void senderOfALateSignalGetsNoFailureDuringALongOutage() {
+    strandDeliveryAndCloseTarget();
+    scenario.runFor(Duration.ofMinutes(2));
+
+    finishScenario();
+
+    assertThat(getSenderEventTypes()).contains(EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED);
+  }
+
+  @Test
+  void signalSentAfterTheFailoverFailsAtOnce() {
+    east.holdReplication();
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+
+    issueSignal(central);
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(getSenderEventTypes())
+        .contains(EVENT_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION_FAILED);
+  }
+
+  /** The new site cannot confirm the sender, and so send again, before the target has closed. */
+  private void strandDeliveryAndCloseTarget() {
+    issueSignal(east);
+    scenario.runAfterNextCommit(east::holdReplication);
+    scenario.runFor(Duration.ofSeconds(1));
+    checkState(
+        getSignals(east).size() > getSignals(central).size(), "The delivery is not stranded");
+    var hold = holdReplication(central, west);
+    var holdToEast = holdReplication(central, east);
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    hold.heal();
+    holdToEast.heal();
+  }
+
+  private static void issueSignal(SimulatedSite site) {
+    site.getClient().startWorkflow(SENDER_ID, AWAIT_RELEASE);
+    var command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION);
+    command
+        .getSignalExternalWorkflowExecutionCommandAttributesBuilder()
+        .setSignalName("note")
+        .getExecutionBuilder()
+        .setWorkflowId(WORKFLOW_ID);
+    completeWorkflowTask(site, command);
+  }
+
+  private List<EventType> getSenderEventTypes() {
+    return central.getClient().getHistory(SENDER_ID, "").stream()
+        .map(HistoryEvent::getEventType)
+        .toList();
+  }
+}
