@@ -9,5 +9,5 @@
   once no partition has received any for 10 s.
 - **Tests.** `PendingChildCheckTest`: `signalsArriveOnceAfterARestoreOfTheOnlySite` and `signalsArriveOnceAfterALaterRestoreOfANewerBackup` failed before.
 - **Cost.** A namespace that shrinks to one site is scanned once if an earlier active site was lost. After a loss, each partition compares a count in memory every 10 s.
-- **Remaining.** A child's signal to a parent that has yet to arrive fails, which the tester saw once. From the code: a parent is not checked again if its own partition receives no entry; a handover
+- **Remaining.** A child's signal to a parent that has yet to arrive fails, which is the expected failure `signalsWaitForTheirTargetsDuringALaterRestore`. No fix was tried. From the code: a parent is not checked again if its own partition receives no entry; a handover
   that stalls for 10 s starts the scan early, which can roll back a target's tail; and a move before the namespace's last 200 failover records is missed.
