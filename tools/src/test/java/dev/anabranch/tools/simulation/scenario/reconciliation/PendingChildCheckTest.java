@@ -142,7 +142,8 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     central.getClient().failOverGracefully();
     central.startWorker();
 
-    var cut = scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
+    var cut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
     west.expectSecondFounding();
     newerBackup.restoreSite(west, TWO_PARTITIONS, false);
     scenario.runFor(Duration.ofSeconds(30));
