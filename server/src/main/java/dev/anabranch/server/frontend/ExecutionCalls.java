@@ -6,6 +6,7 @@ import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
+import dev.anabranch.server.partition.HistoryTokens;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
@@ -29,14 +30,6 @@ import java.util.function.Function;
 
 /** The client calls that name one workflow by its ID. */
 final class ExecutionCalls {
-  private static final ByteString FIRST_PAGE_TOKEN = ByteString.copyFromUtf8("first-page");
-  private static final ByteString EMPTY_FIRST_PAGE =
-      GetWorkflowExecutionHistoryResponse.newBuilder()
-          .setHistory(History.getDefaultInstance())
-          .setNextPageToken(FIRST_PAGE_TOKEN)
-          .build()
-          .toByteString();
-
   private final WorkflowRouter router;
   private final ReplicaReader reader;
   private final CacheEvictions evictions;
@@ -177,34 +170,34 @@ final class ExecutionCalls {
     return evictions
         .findHistory(key.workflowId())
         .map(CompletableFuture::completedFuture)
-        .orElseGet(
-            () ->
-                reader.readRun(
-                    WorkflowMethods.GET_HISTORY,
-                    key,
-                    request.getExecution().getRunId(),
-                    request,
-                    context));
+        .orElseGet(() -> readPage(key, request, context));
   }
 
   /** A long poll outlasts any lag by empty pages, because an SDK retries an error only briefly. */
-  private CompletableFuture<ByteString> getHistory(
-      GetWorkflowExecutionHistoryRequest request, CallContext context) {
-    if (request.getNextPageToken().equals(FIRST_PAGE_TOKEN)) {
-      return getHistory(request.toBuilder().clearNextPageToken().build(), context);
-    }
-    CompletableFuture<ByteString> page = readPage(request, context);
-    if (!request.getWaitNewEvent() || !request.getNextPageToken().isEmpty()) {
-      return page;
-    }
-    return page.exceptionallyCompose(
-        failure ->
-            ReplicaReader.isNotReplicated(failure)
-                ? CompletableFuture.completedFuture(EMPTY_FIRST_PAGE)
-                : CompletableFuture.failedFuture(failure));
+  private CompletableFuture<ByteString> readPage(
+      WorkflowKey key, GetWorkflowExecutionHistoryRequest request, CallContext context) {
+    String runId = HistoryTokens.getRunId(request);
+    return reader
+        .readRun(WorkflowMethods.GET_HISTORY, key, runId, request, context)
+        .exceptionallyCompose(
+            failure ->
+                request.getWaitNewEvent() && ReplicaReader.isNotReplicated(failure)
+                    ? CompletableFuture.completedFuture(
+                        createEmptyPage(request.getNextPageToken(), runId))
+                    : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<ByteString> readPage(
+  /** The next page is at the position of {@code pageToken}, in the run {@code runId}. */
+  private static ByteString createEmptyPage(ByteString pageToken, String runId) {
+    return GetWorkflowExecutionHistoryResponse.newBuilder()
+        .setHistory(History.getDefaultInstance())
+        .setNextPageToken(
+            pageToken.isEmpty() ? HistoryTokens.createFirstPageToken(runId) : pageToken)
+        .build()
+        .toByteString();
+  }
+
+  private CompletableFuture<ByteString> getHistory(
       GetWorkflowExecutionHistoryRequest request, CallContext context) {
     WorkflowKey key = resolveKey(request.getNamespace(), request.getExecution());
     boolean awaitsResult =
@@ -225,16 +218,15 @@ final class ExecutionCalls {
   /** The current run of a lagging replica can be the one before a forwarded start. */
   private CompletableFuture<ByteString> readResult(
       WorkflowKey key, GetWorkflowExecutionHistoryRequest request, CallContext context) {
-    if (!request.getExecution().getRunId().isEmpty()
-        || !request.getNextPageToken().isEmpty()
-        || !router.forwardsWrites(key, context)) {
+    if (!HistoryTokens.getRunId(request).isEmpty() || !router.forwardsWrites(key, context)) {
       return readHistory(key, request, context);
     }
     return reader
         .findRunAtActiveSite(key, "", context)
         .thenCompose(
             runId -> {
-              GetWorkflowExecutionHistoryRequest.Builder runRequest = request.toBuilder();
+              GetWorkflowExecutionHistoryRequest.Builder runRequest =
+                  request.toBuilder().clearNextPageToken();
               runRequest.getExecutionBuilder().setRunId(runId);
               return readHistory(key, runRequest.build(), context);
             });

@@ -6,9 +6,10 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.HistoryPageToken;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 
 /** Creates and validates history page tokens. */
-final class HistoryTokens {
+public final class HistoryTokens {
   private static final int FORMAT_VERSION = 1;
 
   private HistoryTokens() {}
@@ -20,6 +21,17 @@ final class HistoryTokens {
         .setRunId(runId)
         .setReverse(reverse)
         .setNextEventId(reverse ? 0 : 1);
+  }
+
+  /** Returns the token of the first forward page of the run {@code runId}. */
+  public static ByteString createFirstPageToken(String runId) {
+    return createToken(runId, false).build().toByteString();
+  }
+
+  /** Returns the run ID in {@code request} or its page token. It is empty for the current run. */
+  public static String getRunId(GetWorkflowExecutionHistoryRequest request) {
+    return parseToken(request.getNextPageToken(), request.getExecution().getRunId(), false)
+        .getRunId();
   }
 
   /** Parses a client's token, which is empty for the first page. */
