@@ -1,10 +1,12 @@
 package dev.anabranch.server.job;
 
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.engine.run.RunCloser;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.TerminateHandler;
@@ -16,6 +18,7 @@ import dev.anabranch.server.attribute.SearchAttributeTypes;
 import io.temporal.api.common.v1.Memo;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.history.v1.UpsertWorkflowSearchAttributesEventAttributes;
 import io.temporal.api.history.v1.WorkflowExecutionCompletedEventAttributes;
 import io.temporal.api.history.v1.WorkflowPropertiesModifiedEventAttributes;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
@@ -28,6 +31,7 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 public final class JobRuns {
   private static final long MAX_EVENT_COUNT = 1_000;
   private static final long MAX_HISTORY_BYTES = 8L * 1024 * 1024;
+  private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
 
   private JobRuns() {}
 
@@ -46,8 +50,11 @@ public final class JobRuns {
                 SearchAttributeTypes.DIVISION,
                 SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_KEYWORD, type.getDivision()))
             .build();
+    Job storedJob = Job.findInOpenRun(decision.getRun());
+    if (storedJob != null) {
+      upsertSearchAttributes(decision, attributes);
+    }
     RunState run = decision.getRun();
-    Job storedJob = Job.findInOpenRun(run);
     if (!Runs.isOpen(run)) {
       startRun(decision, type, job, attributes);
     } else if (storedJob == null
@@ -86,6 +93,34 @@ public final class JobRuns {
             .setMemo(job.createMemo(null))
             .setSearchAttributes(attributes)
             .build());
+  }
+
+  /**
+   * Keeps the run, whose start time is the job's sort key in a paged list. An upsert cannot store a
+   * null value or an empty list, so the run's attributes can still differ from {@code attributes}.
+   */
+  private static void upsertSearchAttributes(Decision decision, SearchAttributes attributes) {
+    SearchAttributes stored = decision.getRun().getSearchAttributes();
+    if (stored.equals(attributes)) {
+      return;
+    }
+    SearchAttributes.Builder upserted = attributes.toBuilder();
+    stored
+        .getIndexedFieldsMap()
+        .forEach(
+            (name, value) -> {
+              if (!attributes.containsIndexedFields(name)) {
+                upserted.putIndexedFields(name, value.toBuilder().setData(JSON_NULL).build());
+              } else if (attributes.getIndexedFieldsOrThrow(name).equals(value)) {
+                upserted.removeIndexedFields(name);
+              }
+            });
+    decision.appendEvent(
+        decision
+            .createEvent(EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES)
+            .setUpsertWorkflowSearchAttributesEventAttributes(
+                UpsertWorkflowSearchAttributesEventAttributes.newBuilder()
+                    .setSearchAttributes(upserted)));
   }
 
   private static void upsertMemo(Decision decision, Memo changedFields) {
