@@ -35,8 +35,7 @@ final class VersionRaiser {
     if (namespace == null
         || latest == null
         || latest.getVersion() <= namespace.getFailoverVersion()
-        || !(NamespaceSites.isOnlySite(namespace, session.getLocalSite())
-            || session.isLocalVersion(latest.getVersion()))
+        || !canRaiseVersion(namespace, latest.getVersion())
         || !pendingNamespaceIds.add(namespaceId)) {
       return;
     }
@@ -60,6 +59,14 @@ final class VersionRaiser {
                         : client.sendCommand(command, CALL_TIMEOUT)),
         _ -> scheduleCheck(namespaceId),
         _ -> scheduleCheck(namespaceId));
+  }
+
+  /** Only the writer knows whether its declaration is pending, unless it has left the namespace. */
+  private boolean canRaiseVersion(NamespaceRecord namespace, long storedVersion) {
+    return NamespaceSites.isOnlySite(namespace, session.getLocalSite())
+        || session.isLocalVersion(storedVersion)
+        || namespace.getSitesList().stream()
+            .noneMatch(site -> session.isOriginSite(site, storedVersion));
   }
 
   private void scheduleCheck(String namespaceId) {

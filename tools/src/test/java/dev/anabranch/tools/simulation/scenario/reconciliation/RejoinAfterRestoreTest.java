@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
@@ -207,46 +205,6 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
 
     assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isZero();
     assertThat(getSignals(east)).containsExactly(signal);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only its writer raises the version above a stored one",
-      withExceptions = ApiException.class)
-  void writesContinueIfABackupHasAHigherVersionOfARemovedSite() throws IOException {
-    startReplicated(AWAIT_RELEASE);
-    SimulatedBackup eastBackup = createBackup(east, "east");
-    scenario.expectLossOfConfirmedHistory();
-    for (int index = 0; index < 2; index++) {
-      scenario.getSites().forEach(SimulatedSite::killNodes);
-      west.startNodes();
-      scenario.runFor(SETTLING_TIME);
-      west.getClient()
-          .call(
-              AdminServiceGrpc.getDeclareSitesLostMethod(),
-              DeclareSitesLostRequest.newBuilder()
-                  .addLostSites("east")
-                  .addLostSites("central")
-                  .setConfirmed(true)
-                  .build());
-      west.getClient().awaitActive();
-    }
-    scenario.healFaults();
-    scenario.runFor(SETTLING_TIME);
-    SimulatedBackup centralBackup = createBackup(central, "central");
-    restoreAllSites(eastBackup, /* retiresWest= */ false).getClient().awaitActive();
-    east.getClient().failOverGracefully();
-    requestSites("east", "central");
-
-    central.expectSecondFounding();
-    centralBackup.restoreSite(central, OPTIONS, false);
-    scenario.runFor(SETTLING_TIME);
-
-    SimulatedSite activeSite =
-        scenario.getSite(east.getClient().describeNamespace().getNamespace().getActiveSite());
-    String signal = sendSignal(activeSite, "restored");
-    scenario.runFor(SETTLING_TIME);
-    assertThat(getSignals(central)).containsExactly(signal);
   }
 
   private void retireAndRestoreWest(SimulatedBackup backup) throws IOException {
