@@ -201,7 +201,7 @@ final class UpdateHandlers {
                     call,
                     update,
                     callId,
-                    /* isRepetition= */ isFirstAttempt,
+                    call.isRetry() && isFirstAttempt,
                     List.of(),
                     decision ->
                         search

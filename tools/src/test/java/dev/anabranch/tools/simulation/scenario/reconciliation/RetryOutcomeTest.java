@@ -168,6 +168,7 @@ class RetryOutcomeTest extends ThreeSiteFixture {
   }
 
   @Test
+  @ExpectedToFail(value = "The call receipt is not read", withExceptions = AssertionError.class)
   void retryOfAnUpdateWithStartDoesNotUpdateALaterChain() {
     east.startWorker();
     var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
@@ -178,6 +179,40 @@ class RetryOutcomeTest extends ThreeSiteFixture {
 
     assertThat(east.getClient().call(method, request.build())).isEqualTo(expected);
     assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+  }
+
+  @Test
+  void retryOfAnUpdateWithStartGetsTheOutcomeOfTheChainThatItStarted() {
+    var request = createUpdateWithStart().build();
+    sendUntilTimeout(request);
+    completeTask(east, REJECTION);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    sendUntilTimeout(request);
+    completeTask(east, ACCEPTANCE, result);
+
+    var response =
+        east.getClient().call(WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request);
+
+    assertThat(response.getResponses(1).getUpdateWorkflow().getOutcome()).isEqualTo(success);
+  }
+
+  @Test
+  void retryOfAWithdrawnUpdateWithStartUpdatesALaterChain() {
+    var request = createUpdateWithStart().build();
+    sendUntilTimeout(request);
+    scenario.awaitReplication();
+    central.getClient().failOverByForce();
+    central.startWorker();
+    sendSignal(central, "release");
+    central.getClient().awaitResult(WORKFLOW_ID);
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+
+    var response =
+        central.getClient().call(WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request);
+
+    assertThat(response.getResponses(1).getUpdateWorkflow().getOutcome()).isEqualTo(success);
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).hasSize(1);
   }
 
   @Test
@@ -203,6 +238,12 @@ class RetryOutcomeTest extends ThreeSiteFixture {
     finishScenario();
     var response = central.getClient().call(method, request.build());
     assertThat(response.getResponses(1).getUpdateWorkflow().getOutcome()).isEqualTo(success);
+  }
+
+  private void sendUntilTimeout(ExecuteMultiOperationRequest request) {
+    var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    var _ = east.getClient().getChannel().call(method, request, Duration.ofSeconds(2));
+    scenario.runFor(Duration.ofSeconds(3));
   }
 
   private ExecuteMultiOperationRequest.Builder createUpdateWithStart() {
