@@ -6,4 +6,5 @@
 - **Fix:** In an open lag window, a named execution that the site lacks counts as failed. Waiting would block the batch's later pages while a site is down.
 - **Test:** `BatchEffectTest.namedWorkflowWhoseStartIsStrandedCountsAsFailed`
 - **Cost:** One more read per named execution in that window. A run that is really gone counts as failed too, also if a repeated page of the same batch had deleted it.
-- **Remains, by reading:** The window is that of the batch's partition, which can close before that of the target. A workflow ID with an earlier closed run counts as completed.
+- **Remains:** A workflow ID with an earlier closed run counts as completed (an expected failure in `BatchEffectTest`). By reading, the window is that of the batch's partition,
+  which can close before that of the target.

@@ -126,6 +126,32 @@ final class BatchEffectTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A batch counts the closed run of a workflow ID whose next start is stranded",
+      withExceptions = AssertionError.class)
+  void namedWorkflowWhoseNextStartIsStrandedIsTerminatedOrCountsAsFailed() {
+    east.startWorkflow("reused", AWAIT_END);
+    east.terminateWorkflow("reused");
+    scenario.awaitReplication();
+    var hold = scenario.getSite("east").holdReplication();
+    east.startWorkflow("reused", AWAIT_END);
+    west.failOverByForce();
+    StartBatchOperationRequest.Builder request = createReset("");
+    request.getTerminationOperationBuilder();
+    request.addExecutionsBuilder().setWorkflowId("reused");
+
+    west.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(5));
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(west.listRuns().stream().filter(run -> !run.hasCloseTime()).count())
+        .as("open runs")
+        .isEqualTo(describeBatch(west).getFailureOperationCount());
+  }
+
+  @Test
   void batchCompletesOnceItsResetsAreConfirmed() {
     startWorkflows(AWAIT_END);
     NetworkFault hold = scenario.getSite("east").holdReplication();
