@@ -22,3 +22,6 @@ An independent tester (a model) showed both on real processes.
   and still refuses if the source had no lease at the registration and handed over later.
 - **It accepted a backup that was taken at the retired site after the restore,** with the same old rows. A backup from after the retirement now counts as data from its site's last registration.
   See `backupOfARetiredSiteFromAfterTheRestoreIsRefused`. From the code, one that is taken between the restore and the retirement still passes.
+- **That rule refuses too much, which is open.** Another independent tester (a model) showed that a backup of a retired site is refused if its peers were ever restored while it had no lease.
+  `backupOfARetiredSiteIsAcceptedAfterAnEarlierRestoreOfItsPeer` is an expected failure. A backup from before the retirement is accepted. No fix was tried: it needs the time of
+  the site's last lease. The rule stays, because it refuses a restore where the earlier one lost workflows.

@@ -207,6 +207,46 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     assertThat(getSignals(east)).containsExactly(signal);
   }
 
+  @Test
+  void backupFromBeforeTheRetirementIsAcceptedAfterAnEarlierRestoreOfItsPeer() throws IOException {
+    restoreEastWhileWestIsDown();
+
+    retireAndRestoreWest(createBackup(west, "west"));
+
+    assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup from after the retirement counts as data from the last registration",
+      withExceptions = AssertionError.class)
+  void backupOfARetiredSiteIsAcceptedAfterAnEarlierRestoreOfItsPeer() throws IOException {
+    restoreEastWhileWestIsDown();
+    east.getClient().failOverGracefully();
+    var isolation = west.isolate();
+    scenario.runFor(SETTLING_TIME);
+    east.getClient().call(AdminServiceGrpc.getRetireSiteMethod(), WEST_RETIREMENT);
+    SimulatedBackup westBackup = createBackup(west, "west");
+    west.killNodes();
+    isolation.heal();
+
+    westBackup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isPositive();
+  }
+
+  private void restoreEastWhileWestIsDown() throws IOException {
+    requestSites("east", "west");
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    west.killNodes();
+    scenario.runFor(SETTLING_TIME);
+    eastBackup.restoreSite(east, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+    west.startNodes();
+    scenario.runFor(Duration.ofMinutes(3));
+  }
+
   private void retireAndRestoreWest(SimulatedBackup backup) throws IOException {
     east.getClient().failOverGracefully();
     west.killNodes();
