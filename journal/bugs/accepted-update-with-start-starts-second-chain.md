@@ -11,3 +11,5 @@
 - **Not affected:** A chain that had continued as new or been retried. Temporal starts a second chain there too.
 - **Test:** `RepeatedUpdateTest.updateWithStartThatAClosedRunAcceptedStartsARunOnlyUnderANewRequestId`
 - **Cost:** One index read for an update that a closed run has left unfinished.
+- **Remains:** An independent tester (a model) showed that a call which joins an accepted update writes no receipt, so its retry after the close starts a chain, as on Temporal.
+  No fix was tried. `retryOfAnUpdateWithStartThatJoinedAnAcceptedUpdateStartsNoRun` is an expected failure.

@@ -6,3 +6,4 @@
 - **Fix:** A creation that is later than the schedule's last update applies as an update, so the trigger and the overlap policy are kept. Stranded edits of the
   replacement apply while its creation is among the last 20 requests. Later ones are listed as dropped.
 - **Test:** `ScheduleReplacementTest.strandedReplacementAppliesWhileALaterTriggerWaits`
+- **Remains:** An independent tester (a model) showed that limit with 23 edits. No fix was tried. `strandedPauseAppliesAfterManyEditsOfTheReplacement` is an expected failure.

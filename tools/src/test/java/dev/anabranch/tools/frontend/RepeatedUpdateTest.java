@@ -37,6 +37,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates and starts that meet a later run, another chain of runs or another site. */
 class RepeatedUpdateTest {
@@ -152,6 +153,44 @@ class RepeatedUpdateTest {
     request.addOperationsBuilder().setUpdateWorkflow(update);
     var firstAttempt = east.getChannel().call(method, request.build(), CALL_TIMEOUT);
     scenario.runFor(Duration.ofMillis(100));
+    acceptUpdate(worker);
+    east.terminateWorkflow(WORKFLOW_ID);
+    var expected =
+        scenario.getScheduler().awaitResult(firstAttempt).getResponses(1).getUpdateWorkflow();
+
+    var response = east.call(method, request.build());
+
+    assertThat(east.listRuns().size()).isOne();
+    assertThat(response.getResponses(1).getUpdateWorkflow()).isEqualTo(expected);
+
+    request.getOperationsBuilder(0).getStartWorkflowBuilder().setRequestId("next-call");
+    Futures.logUnexpectedFailure(east.getChannel().call(method, request.build(), CALL_TIMEOUT));
+    scenario.runFor(Duration.ofMillis(100));
+    assertThat(east.listRuns().size()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A call that writes nothing stores no receipt", withExceptions = AssertionError.class)
+  void retryOfAnUpdateWithStartThatJoinedAnAcceptedUpdateStartsNoRun() {
+    ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+    east.startWorkflow(WORKFLOW_ID);
+    startUpdate(east);
+    acceptUpdate(worker);
+    var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
+    var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request.addOperationsBuilder().setStartWorkflow(createStartOfExistingRun());
+    request.addOperationsBuilder().setUpdateWorkflow(update);
+    Futures.logUnexpectedFailure(east.getChannel().call(method, request.build(), CALL_TIMEOUT));
+    scenario.runFor(Duration.ofMillis(100));
+    east.terminateWorkflow(WORKFLOW_ID);
+
+    Futures.logUnexpectedFailure(east.getChannel().call(method, request.build(), CALL_TIMEOUT));
+    scenario.runFor(Duration.ofMillis(100));
+
+    assertThat(east.listRuns().size()).isOne();
+  }
+
+  private void acceptUpdate(ManualWorker worker) {
     PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
     Message message = task.getMessages(0);
     Acceptance acceptance =
@@ -168,19 +207,6 @@ class RepeatedUpdateTest {
                     .setId("acceptance")
                     .setProtocolInstanceId(message.getProtocolInstanceId())
                     .setBody(Any.pack(acceptance))));
-    east.terminateWorkflow(WORKFLOW_ID);
-    var expected =
-        scenario.getScheduler().awaitResult(firstAttempt).getResponses(1).getUpdateWorkflow();
-
-    var response = east.call(method, request.build());
-
-    assertThat(east.listRuns().size()).isOne();
-    assertThat(response.getResponses(1).getUpdateWorkflow()).isEqualTo(expected);
-
-    request.getOperationsBuilder(0).getStartWorkflowBuilder().setRequestId("next-call");
-    Futures.logUnexpectedFailure(east.getChannel().call(method, request.build(), CALL_TIMEOUT));
-    scenario.runFor(Duration.ofMillis(100));
-    assertThat(east.listRuns().size()).isEqualTo(2);
   }
 
   @Test

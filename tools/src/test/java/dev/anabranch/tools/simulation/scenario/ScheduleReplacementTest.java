@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The deletion of a schedule and the creation of its replacement lie in east's lag window. */
 @ParameterizedClass
@@ -74,6 +75,31 @@ final class ScheduleReplacementTest {
         .map(RolledBackInput::getOutcome)
         .containsOnlyOnce(INPUT_OUTCOME_DROPPED);
     assertThat(west.listRuns()).filteredOn(run -> !run.hasCloseTime()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The creation is recognized only among the last 20 request IDs", withExceptions = AssertionError.class)
+  void strandedPauseAppliesAfterManyEditsOfTheReplacement() {
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    createSchedule(scenario, limitActions(schedule.clone(), 1_000));
+    scenario.awaitReplication();
+    eastSite.holdReplication();
+    deleteSchedule(east);
+    createSchedule(scenario, schedule);
+    for (int editIndex = 0; editIndex < 11; editIndex++) {
+      patchSchedule(east, SchedulePatch.newBuilder().setPause("audit"));
+      patchSchedule(east, SchedulePatch.newBuilder().setUnpause("audited"));
+    }
+    patchSchedule(east, SchedulePatch.newBuilder().setPause("last"));
+
+    west.failOverByForce();
+    scenario.runFor(Duration.ofSeconds(5));
+    SchedulePatch.Builder trigger = createTrigger();
+    trigger.getTriggerImmediatelyBuilder().setOverlapPolicy(SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
+    patchSchedule(west, trigger);
+    reconcileSites();
+
+    assertThat(describeSchedule(west).getSchedule().getState().getNotes()).isEqualTo("last");
   }
 
   @Test
