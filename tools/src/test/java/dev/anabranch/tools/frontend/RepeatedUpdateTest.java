@@ -167,10 +167,15 @@ class RepeatedUpdateTest {
     Futures.logUnexpectedFailure(east.getChannel().call(method, request.build(), CALL_TIMEOUT));
     scenario.runFor(Duration.ofMillis(100));
     assertThat(east.listRuns().size()).isEqualTo(2);
+    assertThat(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE).getMessagesList())
+        .map(Message::getProtocolInstanceId)
+        .containsExactly(update.getRequest().getMeta().getUpdateId());
   }
 
   @Test
-  @ExpectedToFail(value = "A call that writes nothing stores no receipt", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A call that writes nothing stores no receipt",
+      withExceptions = AssertionError.class)
   void retryOfAnUpdateWithStartThatJoinedAnAcceptedUpdateStartsNoRun() {
     ManualWorker worker = new ManualWorker(scenario, "east", "worker");
     east.startWorkflow(WORKFLOW_ID);

@@ -78,7 +78,9 @@ final class ScheduleReplacementTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The creation is recognized only among the last 20 request IDs", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The creation is recognized only among the last 20 request IDs",
+      withExceptions = AssertionError.class)
   void strandedPauseAppliesAfterManyEditsOfTheReplacement() {
     Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
     createSchedule(scenario, limitActions(schedule.clone(), 1_000));
