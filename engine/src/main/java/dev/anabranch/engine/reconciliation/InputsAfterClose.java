@@ -37,6 +37,10 @@ public final class InputsAfterClose {
     InputReceipt.Builder copy = receipt.toBuilder().clearRunId();
     if (!receipt.hasOriginId()) {
       copy.setOriginId(state.getTipId());
+      if (!InputIds.isChainRequest(receipt.getInputId())) {
+        // A record from before format version 3 lacks the field.
+        copy.setFoundClosedRun(true);
+      }
     }
     WorkflowInput input =
         WorkflowInput.newBuilder().setReceipt(copy).setEvent(record.getUndeliveredEvent()).build();

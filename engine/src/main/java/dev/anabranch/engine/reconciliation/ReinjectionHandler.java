@@ -130,7 +130,7 @@ public final class ReinjectionHandler {
     if (requiresHistory(decision.getState(), input)
         && !startsChain(decision, input)
         && hasUpdate(decision.getRun().getInputsAfterCloseList())) {
-      reopenRun(decision, history);
+      reopenRun(decision, input, history);
     }
   }
 
@@ -191,11 +191,11 @@ public final class ReinjectionHandler {
   private static boolean deliverSignal(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
     boolean wasRunOpen = decision.hasOpenRun();
-    if (!wasRunOpen || replacesRun(input.getReceipt(), decision.getRun())) {
+    if (!wasRunOpen) {
       if (startsChain(decision, input)) {
         StartHandler.beginChain(decision, input.getReceipt().getStart());
       } else if (requiresHistory(decision.getState(), input)) {
-        reopenRun(decision, history);
+        reopenRun(decision, input, history);
       } else {
         return false;
       }
@@ -215,34 +215,32 @@ public final class ReinjectionHandler {
     }
   }
 
-  /**
-   * Returns whether the signal-with-start of {@code receipt} terminates {@code run}. It spares a
-   * chain that was started or reset under a later failover version.
-   */
-  private static boolean replacesRun(InputReceipt receipt, RunState run) {
-    // A child inherits its root version.
-    boolean isEarlierChain =
-        run.getOrigin().getParentMessageId().isEmpty()
-            ? run.getOrigin().getRootVersion() <= receipt.getOriginId().getFailoverVersion()
-            : TransitionIds.isAfter(receipt.getOriginId(), run.getFirstTransitionId());
-    return StartHandler.terminatesOpenRun(receipt.getStart())
-        && isEarlierChain
-        && StartHandler.findEarlierResult(run, receipt.getStart().getRequestId()) == null;
-  }
-
   private static boolean startsChain(Decision decision, WorkflowInput signal) {
     InputReceipt receipt = signal.getReceipt();
     return receipt.hasStart() && StartHandler.findConflict(decision, receipt.getStart()) == null;
   }
 
-  private static void reopenRun(Decision decision, List<HistoryEvent> history) {
+  private static void reopenRun(
+      Decision decision, WorkflowInput signal, List<HistoryEvent> history) {
     List<WorkflowInput> earlierInputs = decision.getRun().getInputsAfterCloseList();
     ResetHandler.reopenRun(decision, history, REOPEN_REASON);
     if (hasUpdate(earlierInputs)) {
       // The task that repeats the last one must not be speculative.
       WorkflowTaskScheduler.notifyWorkflow(decision);
     }
-    earlierInputs.forEach(earlier -> deliverOtherInput(decision, earlier));
+    earlierInputs.stream()
+        .filter(earlier -> !isObsoleteExternalCancel(earlier.getReceipt(), signal))
+        .forEach(earlier -> deliverOtherInput(decision, earlier));
+  }
+
+  /**
+   * Returns whether {@code receipt} is of a workflow's cancellation that found the run closed
+   * before an open run accepted {@code signal}. A reset or a start lies between the two.
+   */
+  private static boolean isObsoleteExternalCancel(InputReceipt receipt, WorkflowInput signal) {
+    return receipt.getFoundClosedRun()
+        && !InputIds.isChainRequest(receipt.getInputId())
+        && TransitionIds.isAfter(signal.getReceipt().getOriginId(), receipt.getOriginId());
   }
 
   private static boolean hasUpdate(List<WorkflowInput> inputs) {

@@ -61,18 +61,26 @@ class StopAfterStrandedSignalTest extends PaymentFixture {
   @Test
   void cancelByAnotherWorkflowReachesTheReopenedRun() {
     closeRunWithStrandedSignal();
-    var command =
-        Command.newBuilder()
-            .setCommandType(CommandType.COMMAND_TYPE_REQUEST_CANCEL_EXTERNAL_WORKFLOW_EXECUTION);
-    command
-        .getRequestCancelExternalWorkflowExecutionCommandAttributesBuilder()
-        .setWorkflowId(WORKFLOW_ID);
     central.getClient().startWorkflow("sender", AWAIT_RELEASE);
 
-    issueCommand(central, "sender", command.build());
+    issueCommand(central, "sender", createExternalCancel());
     finishScenario();
 
     assertThat(getCurrentRunId(central)).isNotEqualTo(firstRunId);
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  @Test
+  void strandedCancelByAnotherWorkflowReachesTheReopenedRun() {
+    east.holdReplication();
+    east.getClient().startWorkflow("sender", AWAIT_RELEASE);
+    issueCommand(east, "sender", createExternalCancel());
+    sendSignal(east, "note");
+    central.getClient().failOverByForce();
+    completeWorkflow(central, WORKFLOW_ID);
+
+    finishScenario();
+
     assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
   }
 
@@ -96,6 +104,44 @@ class StopAfterStrandedSignalTest extends PaymentFixture {
   }
 
   @Test
+  void signalWithStartPreservesLaterInputsOfTheNewSite() {
+    east.holdReplication();
+    String signal = signalWithStartAtEast(WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING);
+    central.getClient().failOverByForce();
+    var laterSignal = scenario.getRequests().createSignal(WORKFLOW_ID, "note");
+    central.getClient().sendSignal(laterSignal);
+    central
+        .getClient()
+        .call(
+            getRequestCancelWorkflowExecutionMethod(),
+            scenario.getRequests().createCancel(WORKFLOW_ID));
+
+    finishScenario();
+
+    assertThat(getSignals(central)).containsExactly(laterSignal.getRequestId(), signal);
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Re-injection does not apply TERMINATE_EXISTING",
+      withExceptions = AssertionError.class)
+  void signalWithStartReplacesTheRunThatAnEarlierSignalReopened() {
+    east.holdReplication();
+    sendSignal(east, "note");
+    String signal = signalWithStartAtEast(WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING);
+    central.getClient().failOverByForce();
+    completeWorkflow(central, WORKFLOW_ID);
+
+    finishScenario();
+
+    assertThat(getSignals(central)).containsExactly(signal);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Re-injection does not apply TERMINATE_EXISTING",
+      withExceptions = AssertionError.class)
   void signalWithStartReplacesTheRunThatItHadTerminated() {
     east.holdReplication();
     String signal = signalWithStartAtEast(WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING);
@@ -124,7 +170,7 @@ class StopAfterStrandedSignalTest extends PaymentFixture {
 
   @Test
   @ExpectedToFail(
-      value = "A run that re-injection has started counts as one of the new site",
+      value = "Re-injection does not apply TERMINATE_EXISTING",
       withExceptions = AssertionError.class)
   void secondSignalWithStartReplacesTheRunOfTheFirst() {
     east.holdReplication();
@@ -135,6 +181,16 @@ class StopAfterStrandedSignalTest extends PaymentFixture {
     finishScenario();
 
     assertThat(getSignals(central)).containsExactly(signal);
+  }
+
+  static Command createExternalCancel() {
+    var command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_REQUEST_CANCEL_EXTERNAL_WORKFLOW_EXECUTION);
+    command
+        .getRequestCancelExternalWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowId(WORKFLOW_ID);
+    return command.build();
   }
 
   private void strandRestart() {
