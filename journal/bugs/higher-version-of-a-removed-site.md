@@ -7,3 +7,5 @@
 - **Fix.** Any site raises it once the writer has left the namespace or is retired.
 - **Test.** `HigherBackupVersionTest`. The case with two declarations failed before. A first test failed for another reason, as its control showed.
 - **Cost.** The renewal pauses writes like a forced failover.
+- **Review.** An independent tester (a model) confirmed that the test fails without the fix. The first expected failure had failed because of its tombstone retention of 30 s.
+  With that retention and the higher version, a signal at the active site still times out in the simulator. That is not diagnosed.
