@@ -62,7 +62,7 @@ final class BatchStep implements JobStep {
               return new Claim(
                   BatchJobs.loadOpenJob(update.getDecision().getRun()),
                   update.getDecision().getFailoverVersion(),
-                  partition.getWriteGate().hasOpenLagWindow(key.namespaceId()));
+                  partition.getLagWindows().hasOpenLagWindow(key.namespaceId()));
             })
         .thenCompose(
             claim ->

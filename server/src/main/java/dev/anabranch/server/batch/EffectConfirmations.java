@@ -13,7 +13,7 @@ import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.ServerCalls;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.LeaderCall;
 import dev.anabranch.server.workflow.WorkflowMethod;
@@ -79,22 +79,24 @@ final class EffectConfirmations {
 
   private static CompletableFuture<TransitionId> awaitConfirmation(
       LeaderCall call, TransitionId awaitedId) {
-    WriteGate gate = call.getPartition().getWriteGate();
+    Confirmations confirmations = call.getPartition().getConfirmations();
     String namespaceId = call.getKey().namespaceId();
     return call.makeDecision(
-            decision -> awaitedId.getOriginSequence() == 0 ? claimTip(gate, decision) : awaitedId)
+            decision ->
+                awaitedId.getOriginSequence() == 0 ? claimTip(confirmations, decision) : awaitedId)
         .thenCompose(
             id ->
-                id.equals(TransitionIds.NONE) || !gate.hasConfirmationQuorum(namespaceId)
+                id.equals(TransitionIds.NONE) || !confirmations.hasConfirmationQuorum(namespaceId)
                     ? completedFuture(TransitionIds.NONE)
-                    : gate.awaitConfirmed(namespaceId, id, MAX_WAIT)
+                    : confirmations
+                        .awaitConfirmed(namespaceId, id, MAX_WAIT)
                         .handle((_, failure) -> failure == null ? TransitionIds.NONE : id));
   }
 
-  private static TransitionId claimTip(WriteGate gate, Decision decision) {
+  private static TransitionId claimTip(Confirmations confirmations, Decision decision) {
     TransitionId tipId = decision.getParentState().getTipId();
     if (tipId.equals(TransitionIds.NONE)
-        || gate.isConfirmed(decision.getContext().namespaceId(), tipId)) {
+        || confirmations.isConfirmed(decision.getContext().namespaceId(), tipId)) {
       return TransitionIds.NONE;
     }
     // Only a descendant can confirm a tip of an earlier version.

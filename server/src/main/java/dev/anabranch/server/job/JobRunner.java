@@ -60,7 +60,7 @@ public final class JobRunner implements GroupLeader {
     this.clock = clock;
     this.steps = steps;
     partition.addStateListener(this::indexChange);
-    partition.getWriteGate().addWritableListener(this::queueNamespace);
+    partition.getWriteLease().addWritableListener(this::queueNamespace);
     Futures.handleOnLoop(
         loop,
         partition.getSession().read(JobRunner::readWakeTimes),
@@ -152,7 +152,7 @@ public final class JobRunner implements GroupLeader {
       WorkflowKey key = queue.removeFirst().key();
       queuedStepsByJob.remove(key);
       // Otherwise the job is queued again when its namespace becomes writable.
-      if (partition.getWriteGate().isWritable(key.namespaceId())) {
+      if (partition.getWriteLease().isWritable(key.namespaceId())) {
         startStep(key);
       }
     }

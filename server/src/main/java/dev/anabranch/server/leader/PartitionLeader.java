@@ -48,7 +48,7 @@ public final class PartitionLeader implements GroupLeader {
         new WorkflowStore(
             session,
             context,
-            replication.getWriteGate(),
+            replication.getServices(),
             stored.timerWatermarks(),
             stored.unsealedSlots());
     reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());

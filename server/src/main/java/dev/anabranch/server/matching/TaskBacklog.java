@@ -14,7 +14,7 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateListener;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.WriteLease;
 import dev.anabranch.server.store.WorkflowKey;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -47,7 +47,7 @@ public final class TaskBacklog implements StateListener {
 
   private final MatchingContext context;
   private final LeaderSession session;
-  private final WriteGate writeGate;
+  private final WriteLease writeLease;
   private final NamespaceDirectory directory;
   private final Subscription directorySubscription;
 
@@ -69,14 +69,14 @@ public final class TaskBacklog implements StateListener {
   public TaskBacklog(
       Matcher matcher,
       LeaderSession session,
-      WriteGate writeGate,
+      WriteLease writeLease,
       NamespaceDirectory directory,
       TaskQueueMetrics metrics) {
     this.counter = new BacklogCounter(session, metrics, directory);
     this.context = matcher.getContext();
     this.nodeOfferedCount = matcher.getOfferedTaskCount();
     this.session = session;
-    this.writeGate = writeGate;
+    this.writeLease = writeLease;
     this.indexedTasks = context.runtime().getMeterRegistry().counter("anabranch.matching.indexed");
     this.directory = directory;
     this.directorySubscription =
@@ -91,7 +91,7 @@ public final class TaskBacklog implements StateListener {
                             counter.removeDeletedNamespaces();
                           }
                         }));
-    writeGate.addWritableListener(this::activateNamespace);
+    writeLease.addWritableListener(this::activateNamespace);
   }
 
   @Override
@@ -143,7 +143,7 @@ public final class TaskBacklog implements StateListener {
 
   /** Offers the namespace's tasks again, including those that {@link #skipTask} has withdrawn. */
   public void reloadNamespace(String namespaceId) {
-    if (writeGate.isWritable(namespaceId)) {
+    if (writeLease.isWritable(namespaceId)) {
       activateNamespace(namespaceId);
     }
   }
@@ -232,7 +232,7 @@ public final class TaskBacklog implements StateListener {
 
   private void sweepQueues() {
     isSweepScheduled = false;
-    scansByActiveNamespace.keySet().removeIf(namespaceId -> !writeGate.isWritable(namespaceId));
+    scansByActiveNamespace.keySet().removeIf(namespaceId -> !writeLease.isWritable(namespaceId));
     queues
         .keySet()
         .removeIf(route -> !scansByActiveNamespace.containsKey(route.source().namespaceId()));

@@ -27,9 +27,9 @@ import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.time.Duration;
@@ -243,10 +243,10 @@ final class MessageDelivery {
     requiresRestoration =
         TrimmedChildren.requiresRestoration(decision.getState(), message)
             && update.hasInput(getDetachedChildrenId());
-    WriteGate gate = partition.getWriteGate();
+    Confirmations confirmations = partition.getConfirmations();
     if (reportsClose(reply)
-        && (gate.hasConfirmationQuorum(key.namespaceId())
-            || gate.hasMultiSiteSteps(key.namespaceId()))) {
+        && (confirmations.hasConfirmationQuorum(key.namespaceId())
+            || confirmations.hasMultiSiteSteps(key.namespaceId()))) {
       update.getConfirmationWait().requireConfirmation();
     }
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
@@ -276,7 +276,7 @@ final class MessageDelivery {
   /** Returns whether transitions of an earlier version can still extend the target's branch. */
   private boolean canReceiveTail(Decision decision) {
     return decision.getState().getTipId().getFailoverVersion() < decision.getFailoverVersion()
-        && partition.getWriteGate().hasOpenLagWindow(key.namespaceId());
+        && partition.getLagWindows().hasOpenLagWindow(key.namespaceId());
   }
 
   /**
@@ -289,7 +289,7 @@ final class MessageDelivery {
         && message.getInitiatedEventId() != 0
         && version < request.getFailoverVersion()
         && (update.mayHavePendingInputs()
-            || partition.getWriteGate().listAwaitedVersions(key.namespaceId()).stream()
+            || partition.getLagWindows().listAwaitedVersions(key.namespaceId()).stream()
                 .anyMatch(awaitedVersion -> version <= awaitedVersion));
   }
 
@@ -297,7 +297,7 @@ final class MessageDelivery {
   private DeliverMessageResponse omitReplicatedId(DeliverMessageResponse.Builder response) {
     if (response.hasUnreplicatedId()) {
       response.setEffectId(response.getUnreplicatedId());
-      if (partition.getWriteGate().isConfirmed(key.namespaceId(), response.getEffectId())) {
+      if (partition.getConfirmations().isConfirmed(key.namespaceId(), response.getEffectId())) {
         response.clearUnreplicatedId();
       }
     }

@@ -65,7 +65,7 @@ final class OutboxDispatcher implements GroupLeader {
         new OutboxDispatcher(partition, client, runtime, confirmsMessages);
     partition.addStateListener(dispatcher::handleStateChange);
     partition
-        .getWriteGate()
+        .getWriteLease()
         .addWritableListener(namespaceId -> dispatcher.requestScan(namespaceId, Duration.ZERO));
     return dispatcher;
   }
@@ -95,7 +95,7 @@ final class OutboxDispatcher implements GroupLeader {
   }
 
   private void wakeSender(WorkflowKey key) {
-    if (!partition.getWriteGate().isWritable(key.namespaceId())) {
+    if (!partition.getWriteLease().isWritable(key.namespaceId())) {
       return;
     }
     OutboxSender sender = senders.get(key);
@@ -142,7 +142,7 @@ final class OutboxDispatcher implements GroupLeader {
   }
 
   private void scanPage(String namespaceId, byte[] startKey) {
-    if (!partition.getWriteGate().isWritable(namespaceId)) {
+    if (!partition.getWriteLease().isWritable(namespaceId)) {
       scans.remove(namespaceId);
       return;
     }

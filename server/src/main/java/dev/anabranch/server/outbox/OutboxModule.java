@@ -35,7 +35,7 @@ public final class OutboxModule {
         (dispatcher, request) ->
             dispatcher
                 .getPartition()
-                .getWriteGate()
+                .getConfirmations()
                 .awaitConfirmed(
                     request.getNamespaceId(),
                     request.getTransitionId(),

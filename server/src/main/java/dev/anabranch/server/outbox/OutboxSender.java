@@ -15,8 +15,8 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.HashMap;
@@ -157,26 +157,27 @@ final class OutboxSender {
     if (!requiresConfirmation(message)) {
       return completedFuture(null);
     }
-    WriteGate gate = partition.getWriteGate();
+    Confirmations confirmations = partition.getConfirmations();
     // Each attempt reads the namespace's settings again, so that their removal ends the wait.
     return retryCall(
             message,
             () ->
                 requiresConfirmation(message)
-                    ? gate.awaitConfirmed(key.namespaceId(), tipId, CONFIRMATION_TIMEOUT)
+                    ? confirmations.awaitConfirmed(key.namespaceId(), tipId, CONFIRMATION_TIMEOUT)
                     : completedFuture(null),
             RETRY_BACKOFF.minDelay())
         .thenCompose(_ -> requireEnqueued(message));
   }
 
   private boolean requiresConfirmation(WorkflowMessage message) {
-    WriteGate gate = partition.getWriteGate();
+    Confirmations confirmations = partition.getConfirmations();
     if (message.hasChildModeCommand() || message.hasChildModeReport()) {
       return false;
     }
     boolean followsClose = !message.getChildMessageId().isEmpty();
-    return gate.hasMultiSiteSteps(key.namespaceId())
-        || ((confirmsMessages || followsClose) && gate.hasConfirmationQuorum(key.namespaceId()));
+    return confirmations.hasMultiSiteSteps(key.namespaceId())
+        || ((confirmsMessages || followsClose)
+            && confirmations.hasConfirmationQuorum(key.namespaceId()));
   }
 
   private CompletableFuture<DeliverMessageResponse> deliverMessage(
@@ -281,7 +282,7 @@ final class OutboxSender {
   /** Repeats {@code call} while its target is unavailable or busy, and completes on the loop. */
   private <R> CompletableFuture<R> retryCall(
       WorkflowMessage message, Supplier<CompletableFuture<R>> call, Duration delay) {
-    if (isStopped || !partition.getWriteGate().isWritable(key.namespaceId())) {
+    if (isStopped || !partition.getWriteLease().isWritable(key.namespaceId())) {
       return failedFuture(new ApiException(Code.ABORTED, "The partition cannot write."));
     }
     return call.get()

@@ -80,7 +80,7 @@ final class PendingChildCheck implements GroupLeader {
     this.client = client;
     this.directory = directory;
     partition
-        .getWriteGate()
+        .getWriteLease()
         .addWritableListener(
             namespaceId -> {
               if (scannedNamespaceIds.add(namespaceId)) {
@@ -92,7 +92,7 @@ final class PendingChildCheck implements GroupLeader {
   /** Runs at the child's partition. */
   CompletableFuture<CheckChildResponse> checkChild(CheckChildRequest request) {
     return partition
-        .getWriteGate()
+        .getWriteLease()
         .awaitWritable(request.getNamespaceId())
         .thenCompose(
             _ ->
@@ -122,7 +122,7 @@ final class PendingChildCheck implements GroupLeader {
 
   private void checkNextPage(String namespaceId) {
     long lossVersion = getLossVersion(namespaceId);
-    if (lossVersion == 0 || !partition.getWriteGate().isWritable(namespaceId)) {
+    if (lossVersion == 0 || !partition.getWriteLease().isWritable(namespaceId)) {
       endScan(namespaceId);
       return;
     }
@@ -172,7 +172,7 @@ final class PendingChildCheck implements GroupLeader {
         Objects.requireNonNull(completedScansByNamespace.get(namespaceId));
     long lossVersion = completed.getLossVersion();
     if (getLossVersion(namespaceId) != lossVersion
-        || !partition.getWriteGate().isWritable(namespaceId)) {
+        || !partition.getWriteLease().isWritable(namespaceId)) {
       completedScansByNamespace.remove(namespaceId);
       return;
     }
@@ -205,7 +205,7 @@ final class PendingChildCheck implements GroupLeader {
   }
 
   private ChildCheckProgress createProgress(String namespaceId, long lossVersion) {
-    List<Watermark> watermarks = partition.getWriteGate().listCommittedWatermarks(namespaceId);
+    List<Watermark> watermarks = partition.getWriteLease().listCommittedWatermarks(namespaceId);
     return ChildCheckProgress.newBuilder()
         .setLossVersion(lossVersion)
         .setEntryCount(countEntriesBefore(watermarks, lossVersion))
@@ -268,7 +268,7 @@ final class PendingChildCheck implements GroupLeader {
   }
 
   private CompletableFuture<Void> storeProgress(String namespaceId, ChildCheckProgress progress) {
-    if (partition.getWriteGate().isWritable(namespaceId)) {
+    if (partition.getWriteLease().isWritable(namespaceId)) {
       partition.getSession().put(buildProgressKey(namespaceId), progress.toByteArray());
     }
     return partition.getSession().awaitCommit();
@@ -336,7 +336,7 @@ final class PendingChildCheck implements GroupLeader {
         failure -> {
           ApiException error = ApiException.fromFailure(failure);
           if (TRANSIENT_CODES.contains(error.getCode())
-              || !partition.getWriteGate().isWritable(key.namespaceId())) {
+              || !partition.getWriteLease().isWritable(key.namespaceId())) {
             throw error;
           }
           LOGGER.warn("Cannot check the messages or children of workflow {}", key, failure);

@@ -26,7 +26,7 @@ public final class ConfirmationWait {
    */
   public static CompletableFuture<?> awaitDurable(
       Partition partition, WorkflowKey key, TransitionId tipId) {
-    return partition.getWriteGate().hasMultiSiteDurability(key.namespaceId())
+    return partition.getConfirmations().hasMultiSiteDurability(key.namespaceId())
         ? awaitConfirmed(partition, key, tipId)
         : CompletableFuture.completedFuture(true);
   }
@@ -34,13 +34,13 @@ public final class ConfirmationWait {
   /** Like {@link #awaitDurable}, whatever the namespace's durability. */
   public static CompletableFuture<?> awaitConfirmed(
       Partition partition, WorkflowKey key, TransitionId tipId) {
-    WriteGate gate = partition.getWriteGate();
+    Confirmations confirmations = partition.getConfirmations();
     String namespaceId = key.namespaceId();
-    if (gate.isConfirmed(namespaceId, tipId)) {
+    if (confirmations.isConfirmed(namespaceId, tipId)) {
       return CompletableFuture.completedFuture(true);
     }
-    if (!gate.isWritable(namespaceId)) {
-      return gate.awaitConfirmed(namespaceId, tipId, TIMEOUT);
+    if (!partition.getWriteLease().isWritable(namespaceId)) {
+      return confirmations.awaitConfirmed(namespaceId, tipId, TIMEOUT);
     }
     return partition.updateWorkflow(
         key,
@@ -71,7 +71,10 @@ public final class ConfirmationWait {
 
   /** Returns {@code outcome}, a result or an error of {@code decision}, after any required wait. */
   <R> CompletableFuture<R> delayOutcome(
-      CompletableFuture<R> outcome, Decision decision, WriteGate gate, NodeClock clock) {
+      CompletableFuture<R> outcome,
+      Decision decision,
+      ReplicationServices replication,
+      NodeClock clock) {
     if (!isRequired && !MultiSiteSteps.coversEveryWrite(decision.getContext().settings())) {
       return outcome;
     }
@@ -85,11 +88,13 @@ public final class ConfirmationWait {
               long startNanos = clock.getMonotonicNanos();
               // The wait must not refer to the decision, which would keep its state in memory.
               String namespaceId = decision.getContext().namespaceId();
-              return gate.awaitConfirmed(namespaceId, id, TIMEOUT)
+              return replication
+                  .confirmations()
+                  .awaitConfirmed(namespaceId, id, TIMEOUT)
                   .thenCompose(
                       _ -> {
                         elapsedNanos = clock.getMonotonicNanos() - startNanos;
-                        gate.requireLease(namespaceId, id.getFailoverVersion());
+                        replication.lease().requireLease(namespaceId, id.getFailoverVersion());
                         return outcome;
                       });
             });
@@ -99,10 +104,10 @@ public final class ConfirmationWait {
    * Gives a decision without records a transition, if its result depends on an unconfirmed tip of
    * an earlier version. Only a descendant can confirm such a tip.
    */
-  static void claimUnconfirmedTip(Decision decision, WriteGate gate) {
+  static void claimUnconfirmedTip(Decision decision, Confirmations confirmations) {
     if (MultiSiteSteps.coversEveryWrite(decision.getContext().settings())
         && !decision.hasRecords()
-        && !gate.isConfirmed(
+        && !confirmations.isConfirmed(
             decision.getContext().namespaceId(), decision.getParentState().getTipId())) {
       decision.claimVersion();
     }

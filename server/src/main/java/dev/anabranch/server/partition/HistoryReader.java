@@ -254,11 +254,11 @@ public final class HistoryReader {
 
   /** Returns whether the transition {@code id}, which another site has shown, is yet to arrive. */
   private boolean isAwaitingReplication(WorkflowSnapshot snapshot, TransitionId id) {
-    WriteGate gate = store.getWriteGate();
+    WriteLease lease = store.getWriteLease();
     String namespaceId = snapshot.key().namespaceId();
     return TransitionIds.ORDER.compare(id, snapshot.state().getTipId()) > 0
-        && !gate.isWritable(namespaceId)
-        && !gate.isStoredAtAllSites(namespaceId, id);
+        && !lease.isWritable(namespaceId)
+        && !store.getConfirmations().isStoredAtAllSites(namespaceId, id);
   }
 
   private CompletableFuture<HistoryPage> readForward(

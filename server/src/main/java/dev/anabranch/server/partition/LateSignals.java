@@ -70,7 +70,7 @@ public final class LateSignals {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
     String inputId = request.getInputId();
     return store
-        .getWriteGate()
+        .getWriteLease()
         .awaitWritable(key.namespaceId())
         .thenCompose(_ -> store.readWorkflow(key))
         .thenCompose(

@@ -21,7 +21,11 @@ import java.util.function.Predicate;
 public interface Partition {
   LeaderSession getSession();
 
-  WriteGate getWriteGate();
+  WriteLease getWriteLease();
+
+  Confirmations getConfirmations();
+
+  LagWindows getLagWindows();
 
   HistoryReader getHistoryReader();
 

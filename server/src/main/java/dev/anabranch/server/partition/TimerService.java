@@ -36,7 +36,7 @@ final class TimerService {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final PartitionContext context;
-  private final WriteGate gate;
+  private final WriteLease lease;
   private final TimerIndex index;
   private final Map<String, Wakeup> wakeups = new HashMap<>();
   private final Map<String, Long> writableSinceMillis = new HashMap<>();
@@ -47,13 +47,13 @@ final class TimerService {
     this.store = store;
     this.session = store.getSession();
     this.context = store.getContext();
-    this.gate = store.getWriteGate();
+    this.lease = store.getWriteLease();
     this.index = index;
   }
 
   void start() {
     index.setChangeHandler(this::scheduleWakeup);
-    gate.addWritableListener(
+    lease.addWritableListener(
         namespaceId -> {
           TimerQueue queue = index.getQueue(namespaceId);
           writableSinceMillis.put(namespaceId, context.getWallClockMillis());
@@ -135,7 +135,7 @@ final class TimerService {
   private boolean isBacklog(TimerQueue queue, TimerRow row, long nowMillis) {
     String namespaceId = queue.getNamespaceId();
     long liveSinceMillis =
-        gate.isWritable(namespaceId)
+        lease.isWritable(namespaceId)
             ? writableSinceMillis.getOrDefault(namespaceId, nowMillis)
             : nowMillis;
     return row.timeMillis() < liveSinceMillis - OVERDUE_MILLIS;
@@ -168,7 +168,7 @@ final class TimerService {
       moveRow(queue, row, entry, deadlineMillis);
       return false;
     }
-    if (!gate.isWritable(queue.getNamespaceId())) {
+    if (!lease.isWritable(queue.getNamespaceId())) {
       queue.parkRow(row);
       return false;
     }

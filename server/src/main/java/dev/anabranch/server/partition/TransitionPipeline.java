@@ -25,9 +25,9 @@ import java.util.function.Function;
 /**
  * Turns a handler's decision into a committed transition.
  *
- * <p>In one loop task: the gate issues an ID, which it does only under the lease (R1); the handler
- * and the hooks decide on the cached state; the transition is staged in the origin log and the
- * tree, and the cached state becomes its fold (R3). Later decisions build on that state without
+ * <p>In one loop task: the partition issues an ID, which it does only under the lease (R1); the
+ * handler and the hooks decide on the cached state; the transition is staged in the origin log and
+ * the tree, and the cached state becomes its fold (R3). Later decisions build on that state without
  * waiting, which is safe because staged writes commit as a prefix and a closed session drops the
  * cache. The result is released after the commit and a second lease check (R1, R4). A result that
  * wrote nothing, an error included, also depends on staged state, so it waits for the same and for
@@ -36,7 +36,8 @@ import java.util.function.Function;
 public final class TransitionPipeline {
   private final LeaderSession session;
   private final PartitionContext context;
-  private final WriteGate gate;
+  private final ReplicationServices replication;
+  private final WriteLease lease;
   private final OperationQueues queues;
   private final WorkflowWriter writer;
   private final List<DecisionHook> hooks = new ArrayList<>();
@@ -44,12 +45,13 @@ public final class TransitionPipeline {
   TransitionPipeline(
       LeaderSession session,
       PartitionContext context,
-      WriteGate gate,
+      ReplicationServices replication,
       OperationQueues queues,
       WorkflowWriter writer) {
     this.session = session;
     this.context = context;
-    this.gate = gate;
+    this.replication = replication;
+    this.lease = replication.lease();
     this.queues = queues;
     this.writer = writer;
   }
@@ -61,8 +63,9 @@ public final class TransitionPipeline {
   /** See {@link Partition#updateWorkflow}. */
   <R> CompletableFuture<R> updateWorkflow(
       WorkflowKey key, List<String> inputIds, Function<WorkflowTransaction, R> handler) {
-    if (!gate.isWritable(key.namespaceId())) {
-      return gate.awaitWritable(key.namespaceId())
+    if (!lease.isWritable(key.namespaceId())) {
+      return lease
+          .awaitWritable(key.namespaceId())
           .thenCompose(_ -> submitUpdate(key, inputIds, handler));
     }
     return submitUpdate(key, inputIds, handler);
@@ -75,7 +78,7 @@ public final class TransitionPipeline {
         key,
         inputIds,
         (entry, inputs) -> {
-          if (!gate.isWritable(key.namespaceId())) {
+          if (!lease.isWritable(key.namespaceId())) {
             return updateWorkflow(key, inputIds, handler);
           }
           context.getStepMetrics().recordStage(Stage.LOAD, key, submitNanos);
@@ -98,7 +101,8 @@ public final class TransitionPipeline {
             });
     return update
         .getConfirmationWait()
-        .delayOutcome(measuredOutcome, update.getDecision(), gate, context.getRuntime().getClock());
+        .delayOutcome(
+            measuredOutcome, update.getDecision(), replication, context.getRuntime().getClock());
   }
 
   /** Runs one decision now. Call it only from an action of {@link OperationQueues}. */
@@ -113,7 +117,7 @@ public final class TransitionPipeline {
       Function<WorkflowTransaction, CompletableFuture<R>> body) {
     WorkflowTransaction update;
     try {
-      update = new WorkflowTransaction(entry, createDecision(entry), inputs, gate);
+      update = new WorkflowTransaction(entry, createDecision(entry), inputs, replication);
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -130,14 +134,14 @@ public final class TransitionPipeline {
       for (DecisionHook hook : hooks) {
         hook.extendDecision(update);
       }
-      ConfirmationWait.claimUnconfirmedTip(update.getDecision(), gate);
+      ConfirmationWait.claimUnconfirmedTip(update.getDecision(), replication.confirmations());
       if (update.getDecision().hasRecords()) {
         StateSizeLimit.checkStoredSize(update.getDecision());
         if (entry.getElementCount() > StateSizeLimit.MAX_ELEMENT_COUNT) {
           StateSizeLimit.checkElementCount(update.getDecision(), entry::countStateElements);
         }
         // The lease can end while the handler runs. After this check nothing may fail.
-        gate.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
+        lease.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
       }
     } catch (RuntimeException e) {
       ApiException failure = Failures.reportFailure(entry.getKey(), e);
@@ -146,7 +150,7 @@ public final class TransitionPipeline {
           .confirmLeadership()
           .thenApply(
               _ -> {
-                gate.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
+                lease.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
                 throw failure;
               });
     }
@@ -158,7 +162,7 @@ public final class TransitionPipeline {
     if (entry.isRebuilding()) {
       throw Failures.createQuarantineError(key, entry.getHead().getQuarantineReason());
     }
-    TransitionId id = gate.getNextTransitionId(key.namespaceId());
+    TransitionId id = lease.getNextTransitionId(key.namespaceId());
     TransitionId tipId = entry.getTree().getWinningTipId();
     NamespaceRecord namespace = context.getDirectory().findById(key.namespaceId());
     if (namespace == null || TransitionIds.ORDER.compare(tipId, id) >= 0) {
@@ -191,7 +195,7 @@ public final class TransitionPipeline {
       var transition =
           SerializedTransition.serializeMessage(createTransition(namespaceId, decision));
       List<RunState> supersededRuns = decision.getSupersededRuns();
-      gate.appendTransition(namespaceId, transition);
+      lease.appendTransition(namespaceId, transition);
       writer.appendTransition(
           entry,
           new FoldedTransition(
@@ -206,7 +210,7 @@ public final class TransitionPipeline {
     CompletableFuture<WorkflowSnapshot> confirmed =
         commit.thenApply(
             _ -> {
-              gate.requireLease(namespaceId, getFailoverVersion(update));
+              lease.requireLease(namespaceId, getFailoverVersion(update));
               return snapshot;
             });
     Futures.forwardResult(confirmed, update.getCommit());
@@ -218,7 +222,7 @@ public final class TransitionPipeline {
     if (transition.hasParentId()) {
       return transition;
     }
-    TransitionId gcWatermarkId = gate.getGcWatermarks().getGcWatermarkId(namespaceId);
+    TransitionId gcWatermarkId = lease.getGcWatermarks().getGcWatermarkId(namespaceId);
     return TransitionIds.isNone(gcWatermarkId)
         ? transition
         : transition.toBuilder().setGcWatermarkId(gcWatermarkId).build();

@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 public final class WorkflowStore implements Partition {
   private final LeaderSession session;
   private final PartitionContext context;
-  private final WriteGate gate;
+  private final ReplicationServices replication;
   private final BackgroundPacer pacer;
   private final WorkflowCache cache;
   private final WorkflowWaiters waiters;
@@ -46,12 +46,12 @@ public final class WorkflowStore implements Partition {
   public WorkflowStore(
       LeaderSession session,
       PartitionContext context,
-      WriteGate gate,
+      ReplicationServices replication,
       Map<String, Long> timerWatermarks,
       Multimap<WorkflowKey, Integer> unsealedSlots) {
     this.session = session;
     this.context = context;
-    this.gate = gate;
+    this.replication = replication;
     pacer = new BackgroundPacer(session.getLoop(), context);
     UnsealedSlots slots = new UnsealedSlots(session, unsealedSlots);
     cache = new WorkflowCache(session, context, slots);
@@ -62,7 +62,7 @@ public final class WorkflowStore implements Partition {
     writer.addListener((change, _) -> context.getStepMetrics().recordOutcomes(change));
     heads = new HeadOperations(session, writer, headWriter);
     queues = new OperationQueues(session, context, cache, writer);
-    pipeline = new TransitionPipeline(session, context, gate, queues, writer);
+    pipeline = new TransitionPipeline(session, context, replication, queues, writer);
     timerService = new TimerService(this, timerIndex);
     historyReader = new HistoryReader(this);
     loadQueue = new LoadQueue(session, context, cache);
@@ -115,8 +115,18 @@ public final class WorkflowStore implements Partition {
   }
 
   @Override
-  public WriteGate getWriteGate() {
-    return gate;
+  public WriteLease getWriteLease() {
+    return replication.lease();
+  }
+
+  @Override
+  public Confirmations getConfirmations() {
+    return replication.confirmations();
+  }
+
+  @Override
+  public LagWindows getLagWindows() {
+    return replication.lagWindows();
   }
 
   @Override
@@ -203,7 +213,7 @@ public final class WorkflowStore implements Partition {
 
   @Override
   public CompletableFuture<WorkflowSnapshot> readWorkflow(WorkflowKey key) {
-    return gate.runRead(key.namespaceId(), () -> submitRead(key));
+    return getWriteLease().runRead(key.namespaceId(), () -> submitRead(key));
   }
 
   private CompletableFuture<WorkflowSnapshot> submitRead(WorkflowKey key) {
@@ -254,11 +264,12 @@ public final class WorkflowStore implements Partition {
   @Override
   public CompletableFuture<WorkflowSnapshot> awaitWorkflow(
       WorkflowKey key, Predicate<WorkflowSnapshot> condition, Duration timeout) {
-    return gate.runRead(
-        key.namespaceId(),
-        () ->
-            queues.submitOperation(
-                key, List.of(), (entry, _) -> waiters.addWaiter(entry, condition, timeout)));
+    return getWriteLease()
+        .runRead(
+            key.namespaceId(),
+            () ->
+                queues.submitOperation(
+                    key, List.of(), (entry, _) -> waiters.addWaiter(entry, condition, timeout)));
   }
 
   @Override

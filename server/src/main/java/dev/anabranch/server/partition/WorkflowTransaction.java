@@ -16,16 +16,17 @@ public final class WorkflowTransaction {
   private final WorkflowEntry entry;
   private final Decision decision;
   private final InputLookup inputs;
-  private final WriteGate gate;
+  private final ReplicationServices replication;
   private final CompletableFuture<WorkflowSnapshot> commit = new CompletableFuture<>();
   private final ConfirmationWait confirmationWait = new ConfirmationWait();
   private List<RunState> deletedRuns = List.of();
 
-  WorkflowTransaction(WorkflowEntry entry, Decision decision, InputLookup inputs, WriteGate gate) {
+  WorkflowTransaction(
+      WorkflowEntry entry, Decision decision, InputLookup inputs, ReplicationServices replication) {
     this.entry = entry;
     this.decision = decision;
     this.inputs = inputs;
-    this.gate = gate;
+    this.replication = replication;
   }
 
   public WorkflowKey getKey() {
@@ -68,7 +69,11 @@ public final class WorkflowTransaction {
   public boolean isCurrentVersionAtAllSites() {
     return entry.getTree().getWinningBranch().ranges().stream()
         .filter(range -> range.failoverVersion() == decision.getFailoverVersion())
-        .anyMatch(range -> gate.isStoredAtAllSites(getKey().namespaceId(), range.getFirstId()));
+        .anyMatch(
+            range ->
+                replication
+                    .confirmations()
+                    .isStoredAtAllSites(getKey().namespaceId(), range.getFirstId()));
   }
 
   /**
@@ -104,7 +109,9 @@ public final class WorkflowTransaction {
 
   /** Returns whether the workflow has transitions of a stranded tail that is still arriving. */
   public boolean hasPartialTail() {
-    return gate.hasPartialTail(getKey().namespaceId(), entry.getTree().getSegments());
+    return replication
+        .lagWindows()
+        .hasPartialTail(getKey().namespaceId(), entry.getTree().getSegments());
   }
 
   /**

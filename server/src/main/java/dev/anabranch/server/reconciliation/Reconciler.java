@@ -75,7 +75,7 @@ final class Reconciler {
     store.addStateListener((change, _) -> resumeAfterUpdates(change));
     store.setPendingInputDrainer(
         snapshot -> Reinjection.drainBeforeClose(store, pendingInputs, snapshot));
-    store.getWriteGate().addWritableListener(_ -> rescanWorkflows());
+    store.getWriteLease().addWritableListener(_ -> rescanWorkflows());
     dirtyWorkflows.scanDirtyFlags();
   }
 
@@ -146,7 +146,7 @@ final class Reconciler {
     boolean isAtActiveSite =
         change.cause() == StateChange.Cause.DECISION
             || (change.cause() == StateChange.Cause.REPLICATION
-                && store.getWriteGate().isWritable(change.key().namespaceId()));
+                && store.getWriteLease().isWritable(change.key().namespaceId()));
     if (isAtActiveSite && HeldInputs.releasesInputs(change.before(), change.after())) {
       WorkflowEntry entry = store.getCache().findEntry(change.key());
       if (entry == null || entry.getHead().getReconciling()) {
@@ -274,7 +274,7 @@ final class Reconciler {
       store.getHeads().clearMinPendingOriginId(entry);
     }
     if (entry.hasSalvageableActivity()) {
-      if (!store.getWriteGate().isWritable(entry.getKey().namespaceId())) {
+      if (!store.getWriteLease().isWritable(entry.getKey().namespaceId())) {
         return salvage;
       }
       // Every decision salvages what it can.

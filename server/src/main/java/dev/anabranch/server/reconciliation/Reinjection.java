@@ -219,7 +219,7 @@ final class Reinjection {
       firstRemainingInput = absentInputs.getFirst();
       hasRemainingRows =
           entry.isQuarantined()
-              || !store.getWriteGate().isWritable(key.namespaceId())
+              || !store.getWriteLease().isWritable(key.namespaceId())
               || staysPending(entry, entry.getState(), absentInputs.getFirst());
       if (!hasRemainingRows && requiresTimerScan(entry.getState(), absentInputs.getFirst())) {
         return scanTimers(entry, absentInputs.getFirst());
@@ -347,7 +347,7 @@ final class Reinjection {
    */
   private CompletableFuture<Boolean> scanResets(WorkflowEntry entry, WorkflowInput input) {
     if (!precedesClose
-        && store.getWriteGate().hasPartialTail(key.namespaceId(), entry.getTree().getSegments())) {
+        && store.getLagWindows().hasPartialTail(key.namespaceId(), entry.getTree().getSegments())) {
       return CompletableFuture.failedFuture(
           new ApiException(
               Code.UNAVAILABLE,

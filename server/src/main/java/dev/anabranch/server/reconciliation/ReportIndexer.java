@@ -55,7 +55,7 @@ final class ReportIndexer {
   private void indexInput(WorkflowKey key, WorkflowInput input) {
     if (isDropped(input)) {
       writeInputRow(session, key, input);
-      if (store.getWriteGate().isWritable(key.namespaceId())) {
+      if (store.getWriteLease().isWritable(key.namespaceId())) {
         store.getContext().getMetrics().droppedInputs().increment();
       }
     }

@@ -64,7 +64,7 @@ final class StalledSteps implements StateListener {
   }
 
   void start() {
-    store.getWriteGate().addWritableListener(candidateNamespaceIds::add);
+    store.getWriteLease().addWritableListener(candidateNamespaceIds::add);
     scheduleRecount();
   }
 
@@ -142,7 +142,7 @@ final class StalledSteps implements StateListener {
             .map(store.getContext().getDirectory()::findById)
             .filter(Objects::nonNull)
             .filter(namespace -> !listAbandonedVersions(namespace).isEmpty())
-            .filter(namespace -> store.getWriteGate().isWritable(namespace.getId()))
+            .filter(namespace -> store.getWriteLease().isWritable(namespace.getId()))
             .toList();
     candidateNamespaceIds.clear();
     long minDeadlineMillis = store.getContext().getWallClockMillis() + LONG_TIMEOUT_MILLIS;

@@ -42,7 +42,7 @@ final class StepRetries {
 
   CompletableFuture<RetryStepsResponse> retryPage() {
     return store
-        .getWriteGate()
+        .getWriteLease()
         .awaitWritable(request.getNamespaceId())
         .thenCompose(_ -> store.getPacer().acquirePermit(PAGE_COST))
         .thenCompose(_ -> store.runReport(() -> store.getSession().read(this::findSteps)))

@@ -22,7 +22,7 @@ import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 import dev.anabranch.protocol.replication.StagedSnapshot;
 import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.server.namespace.Subscription;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.ReplicationServices;
 import dev.anabranch.server.retention.AcknowledgementState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +45,8 @@ public final class PartitionReplication implements PeerBranches {
   private final StandbyRecovery recovery;
   private final VersionRaiser versionRaiser;
   private final PeerSites peers;
-  private final PartitionWriteGate gate;
+  private final PartitionWriteLease lease;
+  private final ReplicationServices services;
   private final StatusReporter reporter;
   private final LogReceivers receivers;
   private final SegmentFetcher fetcher;
@@ -70,11 +71,14 @@ public final class PartitionReplication implements PeerBranches {
     this.fetcher = new SegmentFetcher(session, logs, versionFences, receivers);
     this.recovery = new StandbyRecovery(session, logs, peers, versionFences, fetcher);
     Activator activator = new Activator(session, logs, peers, versionFences, fetcher);
-    this.gate =
-        new PartitionWriteGate(
-            session, logs, peers, fences, versionFences, confirmations, activator);
+    this.lease = new PartitionWriteLease(session, logs, fences, versionFences, activator);
+    this.services =
+        new ReplicationServices(
+            lease,
+            new PartitionConfirmations(session, logs, peers, confirmations),
+            new PartitionLagWindows(session, logs, peers));
     this.reporter =
-        new StatusReporter(session, logs, peers, versionFences, confirmations, activator, gate);
+        new StatusReporter(session, logs, peers, versionFences, confirmations, activator, services);
   }
 
   /** Loads the partition's watermarks and fences. Nothing is written before {@link #start}. */
@@ -139,8 +143,8 @@ public final class PartitionReplication implements PeerBranches {
         (leader, request) -> accessor.apply(leader).getStatus(request.getNamespaceId()));
   }
 
-  public WriteGate getWriteGate() {
-    return gate;
+  public ReplicationServices getServices() {
+    return services;
   }
 
   /** Starts shipping, receiving into {@code transitionSink}, and activating namespaces. */
@@ -197,7 +201,7 @@ public final class PartitionReplication implements PeerBranches {
   /** Fails every waiting request. Call it when the session has closed. */
   public void close() {
     subscriptions.forEach(Subscription::cancel);
-    gate.close();
+    lease.close();
     confirmations.close();
     peers.close();
     receivers.close();
@@ -222,7 +226,7 @@ public final class PartitionReplication implements PeerBranches {
     recovery.handleNamespaceChange(namespaceId);
     versionRaiser.handleNamespaceChange(namespaceId);
     requireNonNull(stagedSnapshots).handleNamespaceChange(namespaceId);
-    gate.handleNamespaceChange(namespaceId);
+    lease.handleNamespaceChange(namespaceId);
   }
 
   private CompletableFuture<SnapshotTransferResponse> receiveSnapshotPage(

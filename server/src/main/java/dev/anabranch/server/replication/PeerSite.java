@@ -9,7 +9,7 @@ import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.Authority;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.retention.AcknowledgementState;
 import java.time.Duration;
 import java.util.HashMap;
@@ -116,7 +116,7 @@ final class PeerSite {
     LogShipper shipper = getShipper(log);
     return acceptsEntries(log.getNamespaceId())
         && confirmations.getAcceptedSequence(site, log) >= shipper.getAcknowledged().getSequence()
-        && shipper.getLagTracker().getLagMillis() < WriteGate.MAX_CONFIRMATION_LAG.toMillis();
+        && shipper.getLagTracker().getLagMillis() < Confirmations.MAX_CONFIRMATION_LAG.toMillis();
   }
 
   boolean acceptsEntries(String namespaceId) {

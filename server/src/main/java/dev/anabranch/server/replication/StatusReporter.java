@@ -4,6 +4,7 @@ import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.partition.ReplicationServices;
 
 /** Describes a partition's logs and the lag of its peers. */
 record StatusReporter(
@@ -13,14 +14,15 @@ record StatusReporter(
     VersionFences fences,
     ConfirmationTracker confirmations,
     Activator activator,
-    PartitionWriteGate gate) {
+    ReplicationServices replication) {
   PartitionStatus describeStatus(String namespaceId) {
     PartitionStatus.Builder status =
         PartitionStatus.newBuilder()
             .setPartitionIndex(session.leader().getGroupId().index())
-            .setWritable(gate.isWritable(namespaceId))
+            .setWritable(replication.lease().isWritable(namespaceId))
             .setConfirmationStalled(
-                gate.isWritable(namespaceId) && !gate.canConfirmWrites(namespaceId))
+                replication.lease().isWritable(namespaceId)
+                    && !replication.confirmations().canConfirmWrites(namespaceId))
             .setAwaitsSnapshot(awaitsSnapshot(namespaceId))
             .setRecovering(fences.isRecovering(namespaceId))
             .setMissingTails(fences.getMissingTailsBeforeVersion(namespaceId) > 0)
@@ -28,7 +30,7 @@ record StatusReporter(
             .addAllAwaitedSites(activator.listAwaitedSites(namespaceId))
             .addAllCompleteVersions(
                 new CompleteVersions(session, logs, fences).listVersions(namespaceId))
-            .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));
+            .addAllAwaitedVersions(replication.lagWindows().listAwaitedVersions(namespaceId));
     for (LogStatus log : logs.describeLogs(namespaceId)) {
       long version = log.getWatermark().getFailoverVersion();
       status.addLogs(
@@ -40,7 +42,8 @@ record StatusReporter(
   }
 
   private boolean awaitsSnapshot(String namespaceId) {
-    return (!gate.isReadable(namespaceId) && !fences.isRecoveringWithItsDisks(namespaceId))
+    return (!replication.lease().isReadable(namespaceId)
+            && !fences.isRecoveringWithItsDisks(namespaceId))
         || peers.listPeers(namespaceId).stream()
             .anyMatch(peer -> peer.isSnapshotExpected(namespaceId));
   }

@@ -76,7 +76,7 @@ public final class PartitionRetention {
     store.addStateListener(settlementReporter::handleStateChange);
     store.getWriter().setPurgeRequestHandler(purges::addRequest);
     store.getWriter().setSupersededHeartbeatHandler(heartbeats::addRequest);
-    store.getWriteGate().addWritableListener(dueNamespaceIds::add);
+    store.getWriteLease().addWritableListener(dueNamespaceIds::add);
     session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
   }
 

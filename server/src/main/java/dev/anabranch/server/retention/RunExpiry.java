@@ -57,7 +57,7 @@ final class RunExpiry implements RowSweep.RowHandler {
   }
 
   void sweepNamespace(String namespaceId) {
-    if (store.getWriteGate().isWritable(namespaceId)) {
+    if (store.getWriteLease().isWritable(namespaceId)) {
       sweep.sweepNamespace(namespaceId);
     }
   }
@@ -65,7 +65,7 @@ final class RunExpiry implements RowSweep.RowHandler {
   @Override
   public boolean isDue(String namespaceId, KeyParser fields) {
     return hasExpired(namespaceId, fields.readLong())
-        && store.getWriteGate().isWritable(namespaceId);
+        && store.getWriteLease().isWritable(namespaceId);
   }
 
   @Override

@@ -12,7 +12,7 @@ import dev.anabranch.protocol.retention.SettlementStatusRequest;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.WriteLease;
 import dev.anabranch.server.store.PartitionTable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -49,11 +49,11 @@ final class SettlementReporter {
 
   CompletableFuture<SettlementStatus> getStatus(SettlementStatusRequest request) {
     String namespaceId = request.getNamespaceId();
-    WriteGate gate = store.getWriteGate();
-    if (!gate.isWritable(namespaceId) || gate.hasOpenLagWindow(namespaceId)) {
+    WriteLease lease = store.getWriteLease();
+    if (!lease.isWritable(namespaceId) || store.getLagWindows().hasOpenLagWindow(namespaceId)) {
       return completedFuture(SettlementStatus.getDefaultInstance());
     }
-    TransitionId nextId = gate.getNextTransitionId(namespaceId);
+    TransitionId nextId = lease.getNextTransitionId(namespaceId);
     boolean isSettled =
         request.hasEarlierId()
             && settlements.apply(namespaceId, request.getEarlierId())

@@ -162,7 +162,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
                       && isIdle(current)
                       && !cut.removesVisibleData(current);
               if (isUnused) {
-                store.getWriteGate().getGcWatermarks().raiseGcWatermark(namespaceId, tipId);
+                store.getWriteLease().getGcWatermarks().raiseGcWatermark(namespaceId, tipId);
                 store.getContext().getMetrics().reclaimedTrees().increment();
               }
               return isUnused;

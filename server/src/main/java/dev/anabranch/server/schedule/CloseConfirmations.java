@@ -14,7 +14,7 @@ import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
@@ -59,7 +59,7 @@ final class CloseConfirmations {
             (call, _) ->
                 call.makeDecision(
                     decision ->
-                        BoolValue.of(isFinal(call.getPartition().getWriteGate(), decision))));
+                        BoolValue.of(isFinal(call.getPartition().getConfirmations(), decision))));
   }
 
   /** Completes with false if a step must check {@code closed} again before it relies on it. */
@@ -74,14 +74,15 @@ final class CloseConfirmations {
         .thenApply(BoolValue::getValue);
   }
 
-  private static boolean isFinal(WriteGate gate, Decision decision) {
+  private static boolean isFinal(Confirmations confirmations, Decision decision) {
     String namespaceId = decision.getContext().namespaceId();
     RunState run = decision.getRun();
     // The start of a later chain follows the close, and its tip can be unconfirmed at all times.
-    if (!gate.hasConfirmationQuorum(namespaceId)
+    if (!confirmations.hasConfirmationQuorum(namespaceId)
         || !decision.getParentState().hasTipId()
-        || gate.isConfirmed(namespaceId, decision.getParentState().getTipId())
-        || (Runs.isOpen(run) && gate.isConfirmed(namespaceId, run.getFirstTransitionId()))) {
+        || confirmations.isConfirmed(namespaceId, decision.getParentState().getTipId())
+        || (Runs.isOpen(run)
+            && confirmations.isConfirmed(namespaceId, run.getFirstTransitionId()))) {
       return true;
     }
     // Only a descendant can confirm a tip of an earlier version.

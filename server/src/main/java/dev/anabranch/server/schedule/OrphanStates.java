@@ -32,7 +32,7 @@ record OrphanStates(Map<String, Optional<ClosedWorkflow>> outcomesByStartId, boo
         state.getOrphanedChildrenList().stream().limit(MAX_READ_COUNT).toList();
     boolean mayBeComplete =
         workflows.schedule().getProgress().getReservedActionCount() > 0
-            && !partition.getWriteGate().hasOpenLagWindow(key.namespaceId());
+            && !partition.getLagWindows().hasOpenLagWindow(key.namespaceId());
     CompletableFuture<Boolean> isComplete =
         mayBeComplete
             ? partition.readRows(

@@ -11,9 +11,9 @@ import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.List;
@@ -75,7 +75,7 @@ final class ScheduleStep implements JobStep {
       Partition partition, WorkflowKey key, String namespace, WorkflowState state) {
     ScheduleEditor stored = ScheduleEditor.loadSchedule(state.getRun());
     ScheduledWorkflows workflows = new ScheduledWorkflows(calls, namespace, stored);
-    long version = partition.getWriteGate().findWritableVersion(key.namespaceId()).orElse(0);
+    long version = partition.getWriteLease().findWritableVersion(key.namespaceId()).orElse(0);
     CompletableFuture<List<WorkflowExecution>> reopened =
         stored.getProgress().getReopeningCheckVersion() == version
             ? CompletableFuture.completedFuture(List.of())
@@ -96,7 +96,7 @@ final class ScheduleStep implements JobStep {
                     update -> {
                       ScheduleEditor planned = planActions(update.getDecision(), lookup);
                       if (planned.getProgress().getStartingActionsCount() > 0) {
-                        requireConfirmedPlan(partition.getWriteGate(), update);
+                        requireConfirmedPlan(partition.getConfirmations(), update);
                       }
                       return planned;
                     }),
@@ -115,12 +115,13 @@ final class ScheduleStep implements JobStep {
   }
 
   /** A workflow that can run a multi-site step starts only from a plan that cannot lose (R9). */
-  private static void requireConfirmedPlan(WriteGate gate, WorkflowTransaction update) {
+  private static void requireConfirmedPlan(
+      Confirmations confirmations, WorkflowTransaction update) {
     String namespaceId = update.getKey().namespaceId();
-    if (!gate.hasMultiSiteSteps(namespaceId)) {
+    if (!confirmations.hasMultiSiteSteps(namespaceId)) {
       return;
     }
-    if (!gate.canConfirmWrites(namespaceId)) {
+    if (!confirmations.canConfirmWrites(namespaceId)) {
       // A step that waited would delay the jobs of other namespaces. The runner retries this one.
       throw new ApiException(Code.UNAVAILABLE, "No second site can confirm a scheduled start.");
     }

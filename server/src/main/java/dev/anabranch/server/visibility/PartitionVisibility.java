@@ -16,10 +16,11 @@ import dev.anabranch.protocol.versioning.UnusedVersionsResponse;
 import dev.anabranch.protocol.visibility.RunCounts;
 import dev.anabranch.protocol.visibility.RunList;
 import dev.anabranch.protocol.visibility.ScanRequest;
+import dev.anabranch.server.partition.LagWindows;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateChange.RunChange;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.WriteLease;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,13 +39,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionVisibility implements GroupLeader {
   private final LeaderSession session;
-  private final WriteGate gate;
+  private final WriteLease lease;
+  private final LagWindows lagWindows;
   private final NodeClock clock;
   private final RunCounters counters;
 
   PartitionVisibility(Partition partition, NodeClock clock) {
     this.session = partition.getSession();
-    this.gate = partition.getWriteGate();
+    this.lease = partition.getWriteLease();
+    this.lagWindows = partition.getLagWindows();
     this.clock = clock;
     this.counters = new RunCounters(session);
     partition.addStateListener(this::indexChange);
@@ -87,10 +90,11 @@ final class PartitionVisibility implements GroupLeader {
   /** Returns no version unless this partition is active and awaits no stranded transitions. */
   CompletableFuture<UnusedVersionsResponse> listUnusedVersions(UnusedVersionsRequest request) {
     String namespaceId = request.getNamespaceId();
-    if (!gate.isWritable(namespaceId) || gate.hasOpenLagWindow(namespaceId)) {
+    if (!lease.isWritable(namespaceId) || lagWindows.hasOpenLagWindow(namespaceId)) {
       return CompletableFuture.completedFuture(UnusedVersionsResponse.getDefaultInstance());
     }
-    return gate.runRead(namespaceId, session::confirmLeadership)
+    return lease
+        .runRead(namespaceId, session::confirmLeadership)
         .thenCompose(_ -> session.readScan(reader -> readUnusedVersions(reader, request)));
   }
 
@@ -135,7 +139,7 @@ final class PartitionVisibility implements GroupLeader {
   }
 
   private CompletableFuture<Void> awaitReadable(ScanRequest request) {
-    return gate.runRead(request.getNamespaceId(), session::confirmLeadership);
+    return lease.runRead(request.getNamespaceId(), session::confirmLeadership);
   }
 
   /** Each slice queues behind the slices of other scans, and is dropped after the deadline. */

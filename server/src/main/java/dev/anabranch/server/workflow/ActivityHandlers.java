@@ -73,7 +73,7 @@ final class ActivityHandlers {
                           method.responseParser(),
                           update -> {
                             ActivityIdConflicts.checkLagWindow(
-                                call.getPartition().getWriteGate(),
+                                call.getPartition().getLagWindows(),
                                 endpoint.getLagWindowErrors(),
                                 update.getDecision(),
                                 token);

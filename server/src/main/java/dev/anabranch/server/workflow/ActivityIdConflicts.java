@@ -21,7 +21,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.LagWindows;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
@@ -92,7 +92,7 @@ final class ActivityIdConflicts {
    * timeout.
    */
   static void checkLagWindow(
-      WriteGate gate, LagWindowErrors errors, Decision decision, TaskToken token) {
+      LagWindows lagWindows, LagWindowErrors errors, Decision decision, TaskToken token) {
     if (token.getActivityId().isEmpty()) {
       return;
     }
@@ -107,7 +107,7 @@ final class ActivityIdConflicts {
     String namespaceId = decision.getContext().namespaceId();
     long runVersion = getMinStartVersion(run, token);
     long timeoutMillis = Times.toMillis(activity.getAttributes().getStartToCloseTimeout());
-    if (gate.listAwaitedVersions(namespaceId).stream()
+    if (lagWindows.listAwaitedVersions(namespaceId).stream()
             .anyMatch(version -> runVersion <= version && version < activity.getScheduledVersion())
         && errors.isInRetryPeriod(namespaceId, Duration.ofMillis(timeoutMillis))) {
       throw errors.createAmbiguousActivityError(namespaceId, token.getActivityId());

@@ -59,7 +59,7 @@ final class AncestorGate {
   boolean mustWait(Decision decision) {
     RunState run = decision.getRun();
     if (!ChildCheck.isRequired(run)
-        && !StrandedStartCheck.isRequired(partition.getWriteGate(), decision)) {
+        && !StrandedStartCheck.isRequired(partition.getLagWindows(), decision)) {
       return false;
     }
     NamespaceRecord namespace = node.directory().findById(decision.getContext().namespaceId());

@@ -18,8 +18,8 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.ConfirmationWait;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.ActivityType;
 import java.time.Duration;
@@ -148,11 +148,11 @@ final class BranchVerifier {
    * A site of format version 1 activates without a fence, so it must have the transition itself.
    */
   private boolean isConfirmed(LeaderCall call, TransitionId id) {
-    WriteGate gate = call.getPartition().getWriteGate();
+    Confirmations confirmations = call.getPartition().getConfirmations();
     String namespaceId = call.getKey().namespaceId();
-    return gate.isConfirmed(namespaceId, id)
+    return confirmations.isConfirmed(namespaceId, id)
         && (directory.getFormatVersion() >= FormatVersions.VERSION_2
-            || gate.isStoredAtAllSites(namespaceId, id));
+            || confirmations.isStoredAtAllSites(namespaceId, id));
   }
 
   private static ApiException createUnconfirmedError(WorkflowKey key) {

@@ -240,7 +240,7 @@ final class ExecutionHandlers {
   }
 
   private static boolean hasOpenLagWindow(LeaderCall call) {
-    return call.getPartition().getWriteGate().hasOpenLagWindow(call.getKey().namespaceId());
+    return call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
   }
 
   private static RequestCancelWorkflowExecutionRequest omitRunId(
@@ -317,7 +317,7 @@ final class ExecutionHandlers {
     Partition partition = call.getPartition();
     // A site that is not active can lack the run, or have a deletion that has lost.
     return partition
-        .getWriteGate()
+        .getWriteLease()
         .awaitWritable(call.getKey().namespaceId())
         .thenCompose(
             _ -> partition.readRun(call.getKey(), request.getWorkflowExecution().getRunId()))

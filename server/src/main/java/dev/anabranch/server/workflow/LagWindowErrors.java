@@ -38,7 +38,7 @@ final class LagWindowErrors {
     ApiException error = ApiException.fromFailure(failure);
     String namespaceId = call.getKey().namespaceId();
     if (error.getCode() != Code.NOT_FOUND
-        || !call.getPartition().getWriteGate().hasOpenLagWindow(namespaceId)) {
+        || !call.getPartition().getLagWindows().hasOpenLagWindow(namespaceId)) {
       return failure;
     }
     return new ApiException(

@@ -127,7 +127,7 @@ public final class LeaderCall {
         notFoundContext =
             new NotFoundContext(
                 state.getTipId(),
-                getPartition().getWriteGate().listAwaitedVersions(key.namespaceId()),
+                getPartition().getLagWindows().listAwaitedVersions(key.namespaceId()),
                 !Runs.isOpen(state.getRun()) && update.mayHavePendingInputs());
       }
       throw error;
@@ -179,7 +179,7 @@ public final class LeaderCall {
    */
   public CompletableFuture<StartSearch> findEarlierStart(String requestId) {
     return getPartition()
-        .getWriteGate()
+        .getWriteLease()
         .awaitWritable(key.namespaceId())
         .thenCompose(_ -> getPartition().readWorkflow(key))
         .thenCompose(
@@ -260,7 +260,7 @@ public final class LeaderCall {
   }
 
   private OptionalLong findWritableVersion() {
-    return getPartition().getWriteGate().findWritableVersion(key.namespaceId());
+    return getPartition().getWriteLease().findWritableVersion(key.namespaceId());
   }
 
   /** Leaves the call's polls unused. For a call that commits a transition and then fails. */

@@ -41,7 +41,7 @@ final class MatchingHandlers {
     Poller poller = request.getPoller();
     TaskHint hint = request.getHint();
     WorkflowKey key = new WorkflowKey(poller.getQueue().getNamespaceId(), hint.getWorkflowId());
-    if (!leader.partition().getWriteGate().isWritable(key.namespaceId())) {
+    if (!leader.partition().getWriteLease().isWritable(key.namespaceId())) {
       // Waiting would hold the poll. The task is offered again when the partition can write.
       return completedFuture(StartedTasks.NONE);
     }

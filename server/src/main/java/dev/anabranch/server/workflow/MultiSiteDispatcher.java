@@ -15,9 +15,10 @@ import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.matching.TaskBacklog;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.WriteLease;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
@@ -38,7 +39,7 @@ final class MultiSiteDispatcher {
   private static final Duration RESUME_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final Partition partition;
-  private final WriteGate gate;
+  private final WriteLease lease;
   private final TaskBacklog backlog;
   private final AtomicInteger nodeWaitingCount;
   private final Map<String, ScheduledTask> resumeChecksByNamespace = new HashMap<>();
@@ -46,11 +47,11 @@ final class MultiSiteDispatcher {
   /** {@code nodeWaitingCount} counts each namespace and partition in which steps are deferred. */
   MultiSiteDispatcher(Partition partition, TaskBacklog backlog, AtomicInteger nodeWaitingCount) {
     this.partition = partition;
-    this.gate = partition.getWriteGate();
+    this.lease = partition.getWriteLease();
     this.backlog = backlog;
     this.nodeWaitingCount = nodeWaitingCount;
     // The backlog offers all tasks again at this event, which includes a change of settings.
-    gate.addWritableListener(this::endWait);
+    lease.addWritableListener(this::endWait);
   }
 
   static boolean isMultiSite(WorkflowTransaction update, DispatchableTask task) {
@@ -59,7 +60,8 @@ final class MultiSiteDispatcher {
   }
 
   boolean mustWait(WorkflowTransaction update, DispatchableTask task) {
-    return isMultiSite(update, task) && !gate.canConfirmWrites(update.getKey().namespaceId());
+    return isMultiSite(update, task)
+        && !partition.getConfirmations().canConfirmWrites(update.getKey().namespaceId());
   }
 
   /** Withdraws a task that {@link #mustWait}, so that the tasks behind it in its queue proceed. */
@@ -78,11 +80,12 @@ final class MultiSiteDispatcher {
   CompletableFuture<StartedTask> dispatchAttempt(
       String claimId, PollActivityTaskQueueResponse task) {
     TaskToken token = TaskTokens.parseToken(task.getTaskToken());
-    return gate.awaitConfirmed(
-            token.getNamespaceId(), token.getStartTransitionId(), getTimeout(task))
+    return partition
+        .getConfirmations()
+        .awaitConfirmed(token.getNamespaceId(), token.getStartTransitionId(), getTimeout(task))
         .thenApply(
             _ -> {
-              gate.requireLease(
+              lease.requireLease(
                   token.getNamespaceId(), token.getStartTransitionId().getFailoverVersion());
               return StartedTasks.forActivity(claimId, task);
             })
@@ -93,8 +96,9 @@ final class MultiSiteDispatcher {
   CompletableFuture<StartedTask> redispatchAttempt(
       String claimId, PollActivityTaskQueueResponse task) {
     TaskToken token = TaskTokens.parseToken(task.getTaskToken());
-    return gate.awaitConfirmed(
-            token.getNamespaceId(), token.getStartTransitionId(), getTimeout(task))
+    return partition
+        .getConfirmations()
+        .awaitConfirmed(token.getNamespaceId(), token.getStartTransitionId(), getTimeout(task))
         .exceptionally(_ -> null)
         .thenCompose(_ -> dispatchOrRelease(claimId, task, token));
   }
@@ -115,7 +119,9 @@ final class MultiSiteDispatcher {
               || !activity.getStartTransitionId().equals(token.getStartTransitionId())) {
             return StartedTasks.NONE;
           }
-          if (gate.isConfirmed(token.getNamespaceId(), token.getStartTransitionId())) {
+          if (partition
+              .getConfirmations()
+              .isConfirmed(token.getNamespaceId(), token.getStartTransitionId())) {
             return StartedTasks.forActivity(claimId, task);
           }
           ActivityTaskHandler.releaseAttempt(update.getDecision(), token);
@@ -129,7 +135,7 @@ final class MultiSiteDispatcher {
         Stream.of(task.getStartToCloseTimeout(), task.getHeartbeatTimeout())
             .mapToLong(timeout -> Durations.toMillis(timeout) / 2)
             .filter(millis -> millis > 0)
-            .reduce(WriteGate.MAX_CONFIRMATION_LAG.toMillis(), Math::min);
+            .reduce(Confirmations.MAX_CONFIRMATION_LAG.toMillis(), Math::min);
     return Duration.ofMillis(timeoutMillis);
   }
 
@@ -140,7 +146,8 @@ final class MultiSiteDispatcher {
   }
 
   private void resumeIfPossible(String namespaceId) {
-    if (gate.isWritable(namespaceId) && !gate.canConfirmWrites(namespaceId)) {
+    if (lease.isWritable(namespaceId)
+        && !partition.getConfirmations().canConfirmWrites(namespaceId)) {
       scheduleResumeCheck(namespaceId);
       return;
     }

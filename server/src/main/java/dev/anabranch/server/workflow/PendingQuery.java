@@ -22,10 +22,10 @@ import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.errordetails.v1.QueryFailedFailure;
@@ -107,9 +107,9 @@ final class PendingQuery {
           releaseRun();
         });
     continueAfter(
-        partition.getWriteGate().awaitWritable(key.namespaceId()),
+        partition.getWriteLease().awaitWritable(key.namespaceId()),
         _ -> {
-          failoverVersion = partition.getWriteGate().findWritableVersion(key.namespaceId());
+          failoverVersion = partition.getWriteLease().findWritableVersion(key.namespaceId());
           watchLease();
           readRun();
         });
@@ -125,7 +125,7 @@ final class PendingQuery {
 
   /** Returns whether the query's failover version is still writable, and fails the query if not. */
   private boolean checkLease() {
-    OptionalLong currentVersion = partition.getWriteGate().findWritableVersion(key.namespaceId());
+    OptionalLong currentVersion = partition.getWriteLease().findWritableVersion(key.namespaceId());
     boolean isWritable = currentVersion.isPresent() && currentVersion.equals(failoverVersion);
     if (!isWritable) {
       failQuery(
@@ -230,9 +230,10 @@ final class PendingQuery {
       continueAfter(update.getCommit(), _ -> offerTask(""));
       return completedFuture(StartedTasks.NONE);
     }
-    WriteGate gate = partition.getWriteGate();
+    Confirmations confirmations = partition.getConfirmations();
     TransitionId lastId = run.getLastEventTransitionId();
-    boolean isConfirmed = lastId.equals(confirmedId) || gate.isConfirmed(key.namespaceId(), lastId);
+    boolean isConfirmed =
+        lastId.equals(confirmedId) || confirmations.isConfirmed(key.namespaceId(), lastId);
     if (QueryTasks.ignoresRefusals(poller) && !isConfirmed) {
       phase = Phase.AWAITING_CONFIRMATION;
       continueAfter(update.getCommit(), this::awaitConfirmation);
@@ -251,7 +252,7 @@ final class PendingQuery {
     boolean hasHistory =
         !isSticky
             || QueryTasks.ignoresRefusals(poller)
-            || !gate.isStoredAtAllSites(key.namespaceId(), lastId)
+            || !confirmations.isStoredAtAllSites(key.namespaceId(), lastId)
             || cachePolicy.requiresFullHistory(update);
     QueryToken token = QueryTokens.createToken(key, id, taskRun, hasHistory);
     return update
@@ -267,7 +268,7 @@ final class PendingQuery {
   private void awaitConfirmation(WorkflowSnapshot snapshot) {
     CompletableFuture<Boolean> confirmation =
         partition
-            .getWriteGate()
+            .getConfirmations()
             .awaitConfirmed(key.namespaceId(), snapshot.state().getTipId(), MAX_CONFIRMATION_WAIT)
             .handle((_, failure) -> failure == null);
     continueAfter(confirmation, this::endConfirmationWait);

@@ -110,7 +110,7 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
   private List<Long> listAwaitedVersions() {
     NotFoundContext context = call.findNotFoundContext();
     return context == null
-        ? call.getPartition().getWriteGate().listAwaitedVersions(call.getKey().namespaceId())
+        ? call.getPartition().getLagWindows().listAwaitedVersions(call.getKey().namespaceId())
         : context.awaitedVersions();
   }
 

@@ -14,9 +14,9 @@ import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.server.partition.InputLookup;
+import dev.anabranch.server.partition.LagWindows;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
-import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.List;
@@ -34,7 +34,7 @@ final class StrandedStartCheck {
   private StrandedStartCheck() {}
 
   /** Returns whether {@code run} is scheduled, and its start can have arrived after a failover. */
-  static boolean isRequired(WriteGate gate, Decision decision) {
+  static boolean isRequired(LagWindows lagWindows, Decision decision) {
     RunState run = decision.getRun();
     TransitionId startId = run.getFirstTransitionId();
     if (startId.getFailoverVersion() == decision.getFailoverVersion()
@@ -52,14 +52,15 @@ final class StrandedStartCheck {
             .setLastSequence(startId.getOriginSequence())
             .build();
     // A run that was here at the activation must not wait for a site that can be lost.
-    return !gate.hasOpenLagWindow(namespaceId) || gate.hasPartialTail(namespaceId, List.of(start));
+    return !lagWindows.hasOpenLagWindow(namespaceId)
+        || lagWindows.hasPartialTail(namespaceId, List.of(start));
   }
 
   /** Answers at the schedule's leader. It never terminates, because a command does that. */
   static CompletableFuture<CheckChildResponse> checkStart(
       Partition partition, CheckChildRequest request) {
     WorkflowKey key = ChildCheck.getParentKey(request);
-    boolean awaitsTail = partition.getWriteGate().hasOpenLagWindow(key.namespaceId());
+    boolean awaitsTail = partition.getLagWindows().hasOpenLagWindow(key.namespaceId());
     return partition
         .readWorkflow(key)
         .thenCompose(

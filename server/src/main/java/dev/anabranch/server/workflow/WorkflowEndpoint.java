@@ -13,7 +13,7 @@ import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.WriteLease;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -145,11 +145,12 @@ public final class WorkflowEndpoint {
       WorkflowCall envelope,
       BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
     Q request = method.parseRequest(envelope);
-    WriteGate gate = call.getPartition().getWriteGate();
+    WriteLease lease = call.getPartition().getWriteLease();
     Supplier<CompletableFuture<R>> operation =
         () ->
             envelope.getRequiresWritable()
-                ? gate.awaitWritable(envelope.getNamespaceId())
+                ? lease
+                    .awaitWritable(envelope.getNamespaceId())
                     .thenCompose(_ -> handler.apply(call, request))
                 : handler.apply(call, request);
     CompletableFuture<R> response =

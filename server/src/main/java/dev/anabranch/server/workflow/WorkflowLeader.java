@@ -31,7 +31,7 @@ record WorkflowLeader(
         new TaskBacklog(
             matcher,
             partition.getSession(),
-            partition.getWriteGate(),
+            partition.getWriteLease(),
             directory,
             partition.getStepMetrics().getTaskQueues());
     QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());

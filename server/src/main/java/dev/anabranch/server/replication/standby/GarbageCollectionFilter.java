@@ -31,7 +31,7 @@ final class GarbageCollectionFilter {
 
   GarbageCollectionFilter(WorkflowStore store) {
     this.store = store;
-    this.gcWatermarks = store.getWriteGate().getGcWatermarks();
+    this.gcWatermarks = store.getWriteLease().getGcWatermarks();
   }
 
   /**

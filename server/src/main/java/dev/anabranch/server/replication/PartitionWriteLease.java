@@ -4,21 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
-import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.namespace.FailoverKind;
-import dev.anabranch.protocol.namespace.FailoverRecord;
-import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.Authority;
-import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.server.partition.GarbageCollectionWatermarks;
 import dev.anabranch.server.partition.SerializedTransition;
-import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.partition.WriteLease;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,44 +29,33 @@ import org.jspecify.annotations.Nullable;
  * A partition writes for a namespace while three conditions hold: the site has the lease for a
  * version, that version's log is the latest that the partition has, and no fence stands.
  */
-final class PartitionWriteGate implements WriteGate {
+final class PartitionWriteLease implements WriteLease {
   /** Longer than the pause of a graceful failover, shorter than an SDK's deadline of 10 s. */
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A source that has sent nothing of its stranded tail for this long is taken to be down. */
-  private static final Duration TAIL_IDLE_TIMEOUT = Duration.ofMinutes(5);
-
   private final ReplicationSession session;
   private final OriginLogs logs;
-  private final PeerSites peers;
   private final FenceTable fences;
   private final VersionFences versionFences;
-  private final ConfirmationTracker confirmations;
   private final GarbageCollectionWatermarks gcWatermarks;
   private final Activator activator;
   private final ConditionWaiters waiters;
-  private final long startNanos;
   private final List<Consumer<String>> writableListeners = new ArrayList<>();
   private final Set<String> activatingNamespaceIds = new HashSet<>();
 
-  PartitionWriteGate(
+  PartitionWriteLease(
       ReplicationSession session,
       OriginLogs logs,
-      PeerSites peers,
       FenceTable fences,
       VersionFences versionFences,
-      ConfirmationTracker confirmations,
       Activator activator) {
     this.session = session;
     this.logs = logs;
-    this.peers = peers;
     this.fences = fences;
     this.versionFences = versionFences;
-    this.confirmations = confirmations;
     this.gcWatermarks = new OriginLogGcWatermarks(logs);
     this.activator = activator;
     this.waiters = new ConditionWaiters(session);
-    this.startNanos = session.getMonotonicNanos();
   }
 
   @Override
@@ -127,12 +110,6 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
-  public boolean isStoredAtAllSites(String namespaceId, TransitionId id) {
-    OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
-    return log != null && peers.getCommonPosition(log).getSequence() >= id.getOriginSequence();
-  }
-
-  @Override
   public GarbageCollectionWatermarks getGcWatermarks() {
     return gcWatermarks;
   }
@@ -146,56 +123,6 @@ final class PartitionWriteGate implements WriteGate {
           "The lease of site %s for namespace %s ended during the request, which may have been stored."
               .formatted(session.getLocalSite(), getNamespaceName(namespaceId)));
     }
-  }
-
-  @Override
-  public boolean isConfirmed(String namespaceId, TransitionId id) {
-    return confirmations.isConfirmed(namespaceId, id);
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitConfirmed(
-      String namespaceId, TransitionId id, Duration timeout) {
-    peers.expediteShipping(namespaceId, id);
-    return confirmations.awaitConfirmed(namespaceId, id, timeout);
-  }
-
-  @Override
-  public boolean hasMultiSiteDurability(String namespaceId) {
-    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
-    return namespace != null && MultiSiteSteps.coversEveryWrite(namespace.getSettings());
-  }
-
-  @Override
-  public boolean hasMultiSiteSteps(String namespaceId) {
-    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
-    return namespace != null && MultiSiteSteps.isEnabled(namespace.getSettings());
-  }
-
-  @Override
-  public boolean hasConfirmationQuorum(String namespaceId) {
-    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
-    return namespace != null
-        && !namespace.getDeclarationPending()
-        && NamespaceSites.hasStandby(namespace, session.context().directory().getFormatVersion())
-        && SiteQuorums.isConfirmationQuorum(
-            namespace, NamespaceSites.listAttachedSites(namespace)::contains);
-  }
-
-  @Override
-  public boolean canConfirmWrites(String namespaceId) {
-    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
-    OriginLog log = logs.findLatestLog(namespaceId);
-    if (namespace == null || log == null) {
-      return false;
-    }
-    List<String> currentPeers =
-        peers.listPeers(namespaceId).stream()
-            .filter(peer -> peer.isCurrent(log))
-            .map(PeerSite::getSite)
-            .toList();
-    return SiteQuorums.isConfirmationQuorum(
-        namespace, site -> site.equals(session.getLocalSite()) || currentPeers.contains(site));
   }
 
   @Override
@@ -223,50 +150,16 @@ final class PartitionWriteGate implements WriteGate {
                   .formatted(session.getLocalSite(), activeSite)));
     }
     if (!isActivating(namespaceId) || !isReadable(namespaceId)) {
-      return WriteGate.super.runRead(namespaceId, read);
+      return WriteLease.super.runRead(namespaceId, read);
     }
     return waiters
         .await(() -> !isActivating(namespaceId), WAIT_TIMEOUT, () -> createRefusal(namespaceId))
-        .thenCompose(_ -> WriteGate.super.runRead(namespaceId, read));
-  }
-
-  @Override
-  public List<Long> listAwaitedVersions(String namespaceId) {
-    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
-    List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
-    return failovers.stream()
-        .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
-        .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
-        .filter(
-            failover ->
-                peers.mayHoldStrandedEntries(
-                    namespaceId, failover.getSourceSite(), failover.getSourceVersion()))
-        .map(FailoverRecord::getSourceVersion)
-        .toList();
+        .thenCompose(_ -> WriteLease.super.runRead(namespaceId, read));
   }
 
   @Override
   public List<Watermark> listCommittedWatermarks(String namespaceId) {
     return logs.listCommittedWatermarks(namespaceId);
-  }
-
-  @Override
-  public boolean hasPartialTail(String namespaceId, List<HistorySegment> segments) {
-    OriginLog latest = logs.findLatestLog(namespaceId);
-    if (latest == null) {
-      return false;
-    }
-    List<Watermark> bounds = latest.getDescriptor().getActivation().getWatermarksList();
-    for (HistorySegment segment : segments) {
-      long version = segment.getFailoverVersion();
-      if (version < latest.getVersion()
-          && segment.getLastSequence() > Watermarks.getOrStart(bounds, version).getSequence()
-          && isArriving(logs.findLog(namespaceId, version))
-          && listAwaitedVersions(namespaceId).contains(version)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   @Override
@@ -295,10 +188,6 @@ final class PartitionWriteGate implements WriteGate {
 
   void close() {
     waiters.close();
-  }
-
-  private boolean isArriving(@Nullable OriginLog log) {
-    return log != null && log.getIdleTime(startNanos).compareTo(TAIL_IDLE_TIMEOUT) < 0;
   }
 
   private void finishActivation(NamespaceRecord namespace) {

@@ -2,10 +2,8 @@ package dev.anabranch.server.partition;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
-import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +17,7 @@ import java.util.function.Supplier;
  * <p>A write takes these steps: {@link #getNextTransitionId}, decide, {@link #appendTransition} in
  * the same loop task, await the commit, {@link #requireLease}, reply or dispatch.
  */
-public interface WriteGate {
-  /** A site that lags by more than this does not count for {@link #canConfirmWrites}. */
-  Duration MAX_CONFIRMATION_LAG = Duration.ofSeconds(2);
-
+public interface WriteLease {
   /** Returns whether the site has the lease, the partition has activated and no fence stands. */
   boolean isWritable(String namespaceId);
 
@@ -45,22 +40,6 @@ public interface WriteGate {
   /** Stages {@code transition} in the origin log. It is shipped once it has committed. */
   void appendTransition(String namespaceId, SerializedTransition transition);
 
-  /** Returns whether the namespace acknowledges only confirmed writes. */
-  boolean hasMultiSiteDurability(String namespaceId);
-
-  /** Returns whether any activity of the namespace can be a multi-site step. */
-  boolean hasMultiSiteSteps(String namespaceId);
-
-  /** Returns whether enough sites are reachable and current to confirm a new write promptly. */
-  boolean canConfirmWrites(String namespaceId);
-
-  /**
-   * Returns false if no standby that can take over can confirm a write: the namespace has none or
-   * only lagging ones that join, a declaration is pending, or the attached sites are no
-   * confirmation quorum.
-   */
-  boolean hasConfirmationQuorum(String namespaceId);
-
   /**
    * Returns whether clients may read the namespace here. After a restart or the loss of its disks,
    * a partition can lack events that it has shown, until it has caught up.
@@ -79,44 +58,14 @@ public interface WriteGate {
                     + " If they are lost, run `anabranch namespace declare-lost`."));
   }
 
-  /** Returns whether every site of the namespace is known to store the transition {@code id}. */
-  boolean isStoredAtAllSites(String namespaceId, TransitionId id);
-
   /** Returns the garbage-collection watermarks that each new root must carry. */
   GarbageCollectionWatermarks getGcWatermarks();
 
   /** Throws {@code UNAVAILABLE} unless the site still has the lease for {@code failoverVersion}. */
   void requireLease(String namespaceId, long failoverVersion);
 
-  /**
-   * Returns whether this site knows that the transition {@code id} is confirmed, so that neither it
-   * nor one of its ancestors can lose (R9). It needs no lease.
-   */
-  boolean isConfirmed(String namespaceId, TransitionId id);
-
-  /** Completes when {@link #isConfirmed}. Fails with {@code UNAVAILABLE} after {@code timeout}. */
-  CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout);
-
-  /**
-   * Returns whether transitions that a forced or automatic failover stranded can still arrive. The
-   * window closes when the source site has seen a later version and its whole log is here, or when
-   * that site is retired.
-   */
-  default boolean hasOpenLagWindow(String namespaceId) {
-    return !listAwaitedVersions(namespaceId).isEmpty();
-  }
-
-  /** Returns the source version of each failover whose window is open in that sense. */
-  List<Long> listAwaitedVersions(String namespaceId);
-
   /** Returns the committed end of each origin log of the namespace. */
   List<Watermark> listCommittedWatermarks(String namespaceId);
-
-  /**
-   * Returns whether one of {@code segments} reaches into such a window whose entries are still
-   * arriving.
-   */
-  boolean hasPartialTail(String namespaceId, List<HistorySegment> segments);
 
   /**
    * Calls {@code listener} with the namespace ID, in a loop task of its own, each time a namespace

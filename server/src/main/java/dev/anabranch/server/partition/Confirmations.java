@@ -1,0 +1,39 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.protocol.identifiers.TransitionId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells which transitions of a partition can no longer lose (R9). Called on its loop. */
+public interface Confirmations {
+  /** A site that lags by more than this does not count for {@link #canConfirmWrites}. */
+  Duration MAX_CONFIRMATION_LAG = Duration.ofSeconds(2);
+
+  /** Returns whether the namespace acknowledges only confirmed writes. */
+  boolean hasMultiSiteDurability(String namespaceId);
+
+  /** Returns whether any activity of the namespace can be a multi-site step. */
+  boolean hasMultiSiteSteps(String namespaceId);
+
+  /** Returns whether enough sites are reachable and current to confirm a new write promptly. */
+  boolean canConfirmWrites(String namespaceId);
+
+  /**
+   * Returns false if no standby that can take over can confirm a write: the namespace has none or
+   * only lagging ones that join, a declaration is pending, or the attached sites are no
+   * confirmation quorum.
+   */
+  boolean hasConfirmationQuorum(String namespaceId);
+
+  /** Returns whether every site of the namespace is known to store the transition {@code id}. */
+  boolean isStoredAtAllSites(String namespaceId, TransitionId id);
+
+  /**
+   * Returns whether this site knows that the transition {@code id} is confirmed, so that neither it
+   * nor one of its ancestors can lose (R9). It needs no lease.
+   */
+  boolean isConfirmed(String namespaceId, TransitionId id);
+
+  /** Completes when {@link #isConfirmed}. Fails with {@code UNAVAILABLE} after {@code timeout}. */
+  CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout);
+}
