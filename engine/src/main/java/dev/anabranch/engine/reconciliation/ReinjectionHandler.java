@@ -12,6 +12,7 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
@@ -56,6 +57,7 @@ public final class ReinjectionHandler {
   public static boolean requiresHistory(WorkflowState state, WorkflowInput input) {
     RunState run = state.getRun();
     return input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
+        && !StopMarkers.isStoppedAfter(state, input.getReceipt().getOriginId())
         && canReopen(run)
         && ResetHandler.isResettable(run);
   }
@@ -217,7 +219,9 @@ public final class ReinjectionHandler {
 
   private static boolean startsChain(Decision decision, WorkflowInput signal) {
     InputReceipt receipt = signal.getReceipt();
-    return receipt.hasStart() && StartHandler.findConflict(decision, receipt.getStart()) == null;
+    return receipt.hasStart()
+        && !StopMarkers.isStoppedAfter(decision.getState(), receipt.getOriginId())
+        && StartHandler.findConflict(decision, receipt.getStart()) == null;
   }
 
   private static void reopenRun(

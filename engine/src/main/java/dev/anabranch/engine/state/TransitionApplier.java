@@ -125,6 +125,7 @@ public final class TransitionApplier {
         }
         RunApplier.applyRunStarted(state, record.getRunStarted());
       }
+      case WORKFLOW_STOPPED -> state.setStopId(id);
       case RUN_DELETED -> RunApplier.applyRunDeleted(state, record.getRunDeleted());
       case ACTIVITY_ATTEMPT_STARTED ->
           ActivityApplier.applyAttemptStarted(

@@ -156,11 +156,19 @@ public final class Transitions {
         .build();
   }
 
-  /** Returns whether {@code transition} is a root, or starts a run that needs no earlier one. */
+  /**
+   * Returns whether {@code transition} is a root, or needs no earlier transition: it starts a run
+   * that copies no other, or stops a workflow ID that has no run.
+   */
   public static boolean isIndependentStart(Transition transition) {
-    return !transition.hasParentId()
-        || (transition.getRecordsCount() > 0
-            && transition.getRecords(0).hasRunStarted()
-            && transition.getRecords(0).getRunStarted().getBaseRunId().isEmpty());
+    if (!transition.hasParentId()) {
+      return true;
+    }
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (!record.hasWorkflowStopped()) {
+        return record.hasRunStarted() && record.getRunStarted().getBaseRunId().isEmpty();
+      }
+    }
+    return transition.getRecordsCount() > 0 && transition.getRunId().isEmpty();
   }
 }

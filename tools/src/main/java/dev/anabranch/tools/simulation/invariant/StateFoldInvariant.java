@@ -4,7 +4,9 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.TransitionApplier;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -86,11 +88,14 @@ final class StateFoldInvariant implements Invariant {
     }
   }
 
-  /** A site that has reclaimed a tombstone does not know the runs that it had deleted. */
+  /** A site that has reclaimed a tombstone knows neither its deleted runs nor its stop marker. */
   private boolean matchesFold(WorkflowState state, StoredTransition tip) {
     WorkflowState expected = foldedStates.get(tip);
     if (expected == null) {
       return false;
+    }
+    if (expected.hasStopId() && !state.hasStopId() && isStopReclaimed(tip, expected.getStopId())) {
+      expected = expected.toBuilder().clearStopId().build();
     }
     return state.equals(expected)
         || (!tip.equals(tip.getTree().getWinningTip())
@@ -131,6 +136,12 @@ final class StateFoldInvariant implements Invariant {
     return tip.getBranch().stream()
         .filter(ancestor -> tip.getTree().isReclaimedTip(ancestor.getId()))
         .anyMatch(tombstone -> tombstone.getDeletedRunIds().contains(deletedRunId));
+  }
+
+  private static boolean isStopReclaimed(StoredTransition tip, TransitionId stopId) {
+    return tip.getBranch().stream()
+        .map(StoredTransition::getId)
+        .anyMatch(id -> !TransitionIds.isAfter(stopId, id) && tip.getTree().isReclaimedTip(id));
   }
 
   private static boolean matchesRun(DescribeWorkflowExecutionResponse description, RunState run) {

@@ -1,0 +1,35 @@
+package dev.anabranch.engine.run;
+
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowStopped;
+
+/**
+ * Orders a termination, cancellation or deletion against the signals that a failover has stranded.
+ * The stop is confirmed, so every later winner has its marker.
+ */
+public final class StopMarkers {
+  private StopMarkers() {}
+
+  /**
+   * Records that no signal accepted before this decision may open a run. The workflow ID can have
+   * an open run, a closed run or no transition. Any stranded tail of it loses, a start included.
+   */
+  public static void recordStop(Decision decision) {
+    if (decision.getContext().formatVersion() < FormatVersions.VERSION_4) {
+      decision.claimVersion();
+    } else if (!decision.getState().getStopId().equals(decision.getContext().transitionId())) {
+      decision.appendRecord(
+          TransitionRecord.newBuilder().setWorkflowStopped(WorkflowStopped.getDefaultInstance()));
+    }
+  }
+
+  /** Returns whether the workflow ID was stopped after the transition {@code originId}. */
+  public static boolean isStoppedAfter(WorkflowState state, TransitionId originId) {
+    return TransitionIds.isAfter(state.getStopId(), originId);
+  }
+}
