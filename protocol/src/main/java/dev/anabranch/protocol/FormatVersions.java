@@ -2,19 +2,20 @@ package dev.anabranch.protocol;
 
 /** The versions of everything that a node stores or sends: data directory, backup and messages. */
 public final class FormatVersions {
-  /** The formats of release 0.1.0. */
-  public static final int VERSION_1 = 1;
-
-  /** The formats of release 0.2.0. */
-  public static final int VERSION_2 = 2;
 
   /** The formats of release 0.3.0. */
   public static final int VERSION_3 = 3;
 
   public static final int VERSION_4 = 4;
 
-  /** The oldest version whose data this release reads, and which other sites can still use. */
-  public static final int OLDEST_SUPPORTED = VERSION_1;
+  /** The oldest version whose data directories and backups this release opens: that of 0.1.0. */
+  public static final int OLDEST_SUPPORTED = 1;
+
+  /**
+   * The oldest version that another site can use. A deployment whose stored version is older has
+   * this one, because its nodes refuse every peer that lacks it.
+   */
+  public static final int OLDEST_PEER = VERSION_3;
 
   /** The version that this release writes to disk and uses within a site. */
   public static final int CURRENT = VERSION_4;

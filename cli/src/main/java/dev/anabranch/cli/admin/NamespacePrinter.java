@@ -100,7 +100,7 @@ final class NamespacePrinter {
     printField(
         output,
         "Format version",
-        Math.max(FormatVersions.VERSION_1, response.getDeploymentFormatVersion()));
+        Math.max(FormatVersions.OLDEST_SUPPORTED, response.getDeploymentFormatVersion()));
     printField(output, "Site lease", describeLease(response));
     printField(output, "Partitions", describePartitions(response));
     response.getNodeWaitsList().forEach(wait -> printField(output, "Awaited nodes", wait));

@@ -5,7 +5,6 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
-import java.util.function.IntSupplier;
 
 /** What all replicas of a node share. Any loop can use it. */
 record HostContext(
@@ -17,5 +16,4 @@ record HostContext(
     TransferPacer transferPacer,
     DiskWitness witness,
     FoundingFilter foundingFilter,
-    ConsensusOptions options,
-    IntSupplier deploymentFormat) {}
+    ConsensusOptions options) {}

@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 
 /** The {@link ReplicaHost} of a node. It passes each call and message to the group's loop. */
 public final class LocalReplicaHost implements ReplicaHost {
@@ -54,17 +53,13 @@ public final class LocalReplicaHost implements ReplicaHost {
   /**
    * Recovers the node's replicas. It blocks while it reads the write-ahead log. The host owns the
    * directory {@code wal} of {@code disk} and every key of {@code store}.
-   *
-   * @param deploymentFormat supplies the format version that all sites support, once the host has
-   *     started
    */
   public static ReplicaHost open(
       NodeRuntime runtime,
       Disk disk,
       KeyValueStore store,
       Transport transport,
-      ConsensusOptions options,
-      IntSupplier deploymentFormat)
+      ConsensusOptions options)
       throws IOException {
     DiskRecovery recovery =
         DiskRecovery.readDisk(disk, store, transport.getLocalNode(), options.unreplicated());
@@ -88,8 +83,7 @@ public final class LocalReplicaHost implements ReplicaHost {
                 isDiskSuspect,
                 options.trustsDisks()),
             new FoundingFilter(transport.getLocalNode().site()),
-            options,
-            deploymentFormat);
+            options);
     return new LocalReplicaHost(host, recovery);
   }
 

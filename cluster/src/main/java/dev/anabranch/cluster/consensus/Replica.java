@@ -11,7 +11,6 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.HardState;
@@ -266,7 +265,7 @@ final class Replica {
   }
 
   boolean allowsExclusion() {
-    return !host.options().trustsDisks() && supportsVersion3();
+    return !host.options().trustsDisks();
   }
 
   int getMaxEntryBytes() {
@@ -371,21 +370,11 @@ final class Replica {
         && !host.witness().isAttestable(log.getHardState().getAdmittedIncarnationId());
   }
 
-  /**
-   * The nodes of one site run one release. Only the global group can have members of an older one.
-   */
-  private boolean supportsVersion3() {
-    return group.kind() != GroupKind.GLOBAL_METADATA
-        || host.deploymentFormat().getAsInt() >= FormatVersions.VERSION_3;
-  }
-
   private void sendMessage(NodeId target, RaftMessage.Builder message) {
     if (lineage != null) {
       message.setLineageId(lineage.getLineageId());
     }
-    if (!message.hasRemovalNotice() || supportsVersion3()) {
-      replicaLoop.queueMessage(target, message.setGroup(group.getNumber()).build());
-    }
+    replicaLoop.queueMessage(target, message.setGroup(group.getNumber()).build());
   }
 
   private ReplicaStatus createStatus() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerTransport;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.environment.VirtualMachine;
@@ -112,12 +111,7 @@ final class ReplicaCluster {
     try {
       host =
           LocalReplicaHost.open(
-              process,
-              process.getDisk(),
-              process.getStore(),
-              transport,
-              nodeOptions,
-              () -> FormatVersions.CURRENT);
+              process, process.getDisk(), process.getStore(), transport, nodeOptions);
     } catch (IOException exception) {
       getMachine(node).killProcess();
       throw new UncheckedIOException(exception);

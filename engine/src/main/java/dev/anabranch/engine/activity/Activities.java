@@ -11,7 +11,6 @@ import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingActivityOrBuilder;
 import dev.anabranch.protocol.state.RunState;
@@ -101,8 +100,7 @@ public final class Activities {
     long startedEventId = isRunning(activity) ? addStartedEvent(decision, activity) : 0;
     EventReferences.setReferences(outcome, activity.getScheduledEventId(), startedEventId);
     TransitionRecord.Builder record = TransitionRecord.newBuilder();
-    if (!outcome.hasActivityTaskCanceledEventAttributes()
-        && decision.getContext().formatVersion() >= FormatVersions.VERSION_3) {
+    if (!outcome.hasActivityTaskCanceledEventAttributes()) {
       record.setFailedStep(createReceipt(activity));
     }
     EventBuffer.addEvent(decision, outcome, record);

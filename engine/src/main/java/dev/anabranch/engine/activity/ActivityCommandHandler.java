@@ -13,7 +13,6 @@ import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.CommandContext;
 import dev.anabranch.engine.task.CommandException;
 import dev.anabranch.engine.task.EventReferences;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -70,9 +69,7 @@ public final class ActivityCommandHandler {
             .createEvent(EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
             .setActivityTaskScheduledEventAttributes(attributes),
         TransitionRecord.newBuilder()
-            .setStepKeyHasTaskQueue(
-                !attributes.getTaskQueue().getName().equals(runQueueName)
-                    && decision.getContext().formatVersion() >= FormatVersions.VERSION_3));
+            .setStepKeyHasTaskQueue(!attributes.getTaskQueue().getName().equals(runQueueName)));
   }
 
   /** Cancels the activity at once if no attempt is running. Otherwise a heartbeat tells it. */

@@ -7,7 +7,6 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.RetryPolicies;
 import dev.anabranch.engine.state.Times;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.transition.ActivityModified;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -72,9 +71,7 @@ public final class ActivityControlHandler {
     for (PendingActivity activity : selectActivities(decision, selector)) {
       if (activity.hasPause()) {
         // The attempt continues, so its later heartbeats must survive its end.
-        boolean resetsAtOnce =
-            Activities.isRunning(activity)
-                && decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
+        boolean resetsAtOnce = Activities.isRunning(activity);
         appendChange(
             decision,
             activity,
@@ -201,9 +198,7 @@ public final class ActivityControlHandler {
 
   private static void appendChange(
       Decision decision, PendingActivity activity, ActivityModified.Builder change) {
-    if (change.getUnpause()
-        && activity.hasPause()
-        && decision.getContext().formatVersion() >= FormatVersions.VERSION_3) {
+    if (change.getUnpause() && activity.hasPause()) {
       long pauseTimeMillis = Times.toMillis(activity.getPause().getPauseTime());
       change.setPausedMillis(Math.max(0, decision.getTimeMillis() - pauseTimeMillis));
     }

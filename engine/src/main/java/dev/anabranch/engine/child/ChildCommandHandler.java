@@ -71,8 +71,7 @@ public final class ChildCommandHandler {
       Orphans.releaseWorkflowId(decision, command.getWorkflowId());
     }
     decision.appendEvent(event, record);
-    ChildStart.Builder start =
-        ChildStart.newBuilder().setAdoptsOrphan(isAdoption && Suspensions.isSupported(decision));
+    ChildStart.Builder start = ChildStart.newBuilder().setAdoptsOrphan(isAdoption);
     enqueueStart(decision, messageId, event.build(), start);
     if (isAdoption) {
       ChildModes.sendCommand(decision, command.getWorkflowId(), messageId, CHILD_MODE_RUNNING);

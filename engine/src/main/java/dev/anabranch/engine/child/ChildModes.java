@@ -53,20 +53,16 @@ public final class ChildModes {
    */
   public static void sendCommand(
       Decision decision, String workflowId, String startId, ChildMode mode) {
-    if (Suspensions.isSupported(decision)) {
-      enqueueCommand(decision, workflowId, startId, mode);
-    }
+    enqueueCommand(decision, workflowId, startId, mode);
   }
 
   /** Like {@link #sendCommand}, for an orphan that an earlier command may have adopted. */
   public static void sendAdoption(Decision decision, String workflowId, String startId) {
-    if (Suspensions.isSupported(decision)) {
-      enqueueCommand(
-          decision,
-          workflowId,
-          startId,
-          createBody(decision, CHILD_MODE_RUNNING).setAdoptsOrphan(true));
-    }
+    enqueueCommand(
+        decision,
+        workflowId,
+        startId,
+        createBody(decision, CHILD_MODE_RUNNING).setAdoptsOrphan(true));
   }
 
   /**
@@ -204,7 +200,7 @@ public final class ChildModes {
   static void detachChild(Decision decision, PendingChild child, boolean isClosed) {
     RunState run = decision.getRun();
     boolean hasParent = !run.getOrigin().getParentMessageId().isEmpty() || isScheduledChain(run);
-    if (hasParent && Suspensions.isSupported(decision)) {
+    if (hasParent) {
       decision.appendRecord(
           TransitionRecord.newBuilder()
               .setChildDetached(

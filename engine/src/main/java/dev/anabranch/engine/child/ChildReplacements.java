@@ -40,7 +40,7 @@ final class ChildReplacements {
   static boolean tryReplaceChild(Decision decision, PendingChild child) {
     String oldId = child.getMessageId();
     int startIndex = Outbox.findIndex(decision.getState(), oldId);
-    if (!child.getRunId().isEmpty() || startIndex < 0 || !Suspensions.isSupported(decision)) {
+    if (!child.getRunId().isEmpty() || startIndex < 0) {
       return false;
     }
     WorkflowMessage oldStart = decision.getState().getOutbox(startIndex);

@@ -82,7 +82,7 @@ public final class ChildStartHandler {
             .setRunId(message.getId())
             .setParentMessageId(message.getId())
             .setRootVersion(message.getChildStart().getRootVersion())
-            .setIsSuspendable(Suspensions.isSupported(decision)),
+            .setIsSuspendable(true),
         event,
         TransitionRecord.newBuilder().setInput(receipt));
     if (message.getChildStart().getAdoptsOrphan()) {

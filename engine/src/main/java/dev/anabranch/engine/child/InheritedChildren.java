@@ -42,7 +42,7 @@ public final class InheritedChildren {
       HistoryEvent started = startedEvents.get(child.getInitiatedEventId());
       if (started != null) {
         EventBuffer.addEvent(decision, decision.stampEvent(started.toBuilder().clearEventId()));
-      } else if (Runs.isOpen(baseRun) && Suspensions.isSupported(decision)) {
+      } else if (Runs.isOpen(baseRun)) {
         inheritPendingStart(decision, baseRun, child);
       }
     }

@@ -82,21 +82,13 @@ public final class Orphans {
       if (!orphan.getWorkflowId().equals(workflowId)) {
         continue;
       }
-      if (Suspensions.isSupported(decision)) {
-        ChildModes.sendReplacingTermination(decision, workflowId, orphan.getMessageId());
-      } else {
-        terminateOrphan(decision, orphan);
-      }
+      ChildModes.sendReplacingTermination(decision, workflowId, orphan.getMessageId());
     }
   }
 
   private static void terminateOrphan(Decision decision, ChildOrphaned orphan) {
-    if (Suspensions.isSupported(decision)) {
-      ChildModes.sendCommand(
-          decision, orphan.getWorkflowId(), orphan.getMessageId(), CHILD_MODE_TERMINATED);
-    } else {
-      ChildModes.sendTerminationRequest(decision, orphan.getWorkflowId(), orphan.getMessageId());
-    }
+    ChildModes.sendCommand(
+        decision, orphan.getWorkflowId(), orphan.getMessageId(), CHILD_MODE_TERMINATED);
   }
 
   private static boolean isAdoptable(RunState run, ChildOrphaned orphan) {

@@ -1,7 +1,5 @@
 package dev.anabranch.engine.child;
 
-import dev.anabranch.engine.state.Decision;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
@@ -24,11 +22,6 @@ public final class Suspensions {
   static final int MAX_RETAINED_CLOSED_COUNT = 8;
 
   private Suspensions() {}
-
-  /** Returns whether every site can read the records and messages of a suspension. */
-  public static boolean isSupported(Decision decision) {
-    return decision.getContext().formatVersion() >= FormatVersions.VERSION_2;
-  }
 
   /** Returns whether the current run must not dispatch a task. */
   public static boolean isSuspended(WorkflowState state) {

@@ -16,7 +16,6 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -185,9 +184,7 @@ public final class MessageReceiver {
       CancelHandler.deliverCancel(decision, event, receipt.build());
     } else {
       receipt.setFoundClosedRun(
-          event.hasWorkflowExecutionCancelRequestedEventAttributes()
-              && !Runs.isOpen(run)
-              && decision.getContext().formatVersion() >= FormatVersions.VERSION_3);
+          event.hasWorkflowExecutionCancelRequestedEventAttributes() && !Runs.isOpen(run));
       // The request takes effect by re-injection if the close rolls back.
       recordRefusal(decision, event.build(), receipt);
     }

@@ -9,7 +9,6 @@ import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -62,10 +61,6 @@ public final class CancelHandler {
   /** The request takes effect if the close of {@code run} rolls back, or if a signal reopens it. */
   public static void recordCancelOfClosedRun(
       Decision decision, RequestCancelWorkflowExecutionRequest request, RunState run) {
-    // An earlier release would re-inject the record into any run of the chain.
-    if (decision.getContext().formatVersion() < FormatVersions.VERSION_3) {
-      return;
-    }
     InputReceipt.Builder receipt =
         createReceipt(decision, request, run).toBuilder()
             .setDisposition(INPUT_DISPOSITION_REFUSED)

@@ -26,7 +26,6 @@ import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Lineage;
@@ -160,9 +159,7 @@ public final class ResetHandler {
               .filter(update -> !Updates.isAccepted(update))
               .forEach(update -> updateIds.add(update.getUpdateId()));
     }
-    return updateIds.isEmpty() || decision.getContext().formatVersion() >= FormatVersions.VERSION_3
-        ? updateIds
-        : null;
+    return updateIds;
   }
 
   /** Returns whether {@code request} reads {@code event} if that follows the reset point. */
@@ -304,9 +301,7 @@ public final class ResetHandler {
             .setRootVersion(decision.getFailoverVersion())
             .setLineage(Lineage.newBuilder().setOriginRunId(runId))
             .setParentMessageId(baseRun.getOrigin().getParentMessageId());
-    return decision.getContext().formatVersion() >= FormatVersions.VERSION_3
-        ? origin.setSignalBacklog(backlog)
-        : origin;
+    return origin.setSignalBacklog(backlog);
   }
 
   private static boolean isUnfinishedTask(HistoryEvent event) {

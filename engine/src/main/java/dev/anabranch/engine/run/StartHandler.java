@@ -10,7 +10,6 @@ import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_P
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildModes;
-import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
@@ -90,9 +89,7 @@ public final class StartHandler {
         RunStarted.newBuilder()
             .setRunId(decision.generateUuid())
             .setRootVersion(decision.getFailoverVersion())
-            .setIsSuspendable(
-                Suspensions.isSupported(decision)
-                    && ChildModes.namesSchedule(request.getSearchAttributes())),
+            .setIsSuspendable(ChildModes.namesSchedule(request.getSearchAttributes())),
         StartRequests.createStartedEvent(decision, request),
         TransitionRecord.newBuilder());
   }

@@ -10,7 +10,6 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -45,16 +44,13 @@ public final class TerminateHandler {
 
   /**
    * Records {@code request} for the current run, which is closed, so that no signal reopens it.
-   * Throws {@code NOT_FOUND} if it names another run, or before format version 3.
+   * Throws {@code NOT_FOUND} if it names another run.
    */
   public static void recordTerminationOfClosedRun(
       Decision decision, TerminateWorkflowExecutionRequest request) {
     RunState run =
         decision.requireRunOfChain(
             request.getWorkflowExecution().getRunId(), request.getFirstExecutionRunId());
-    if (decision.getContext().formatVersion() < FormatVersions.VERSION_3) {
-      throw Errors.createRunClosed();
-    }
     // The run ID would make a stranded termination of the run count as accepted.
     String inputId = InputIds.forTermination(decision.generateUuid());
     decision.appendRecord(

@@ -12,7 +12,6 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -61,9 +60,7 @@ public final class UpdateHandler {
     }
     checkCapacity(run);
     SignalHandler.checkNotClosing(run);
-    boolean namesRun =
-        (!runId.isEmpty() || !request.getFirstExecutionRunId().isEmpty())
-            && decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
+    boolean namesRun = !runId.isEmpty() || !request.getFirstExecutionRunId().isEmpty();
     appendAdmission(
         decision,
         TransitionRecord.newBuilder()
@@ -100,8 +97,7 @@ public final class UpdateHandler {
     return update.getAdmissionVersion() != 0
         && update.getAdmissionVersion() != decision.getFailoverVersion()
         && !update.hasReinjection()
-        && !update.getInHistory()
-        && decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
+        && !update.getInHistory();
   }
 
   /** Admits an update that a losing branch accepted. Returns false if the run has accepted it. */

@@ -3,7 +3,6 @@ package dev.anabranch.engine.versioning;
 import static io.temporal.api.enums.v1.WorkerVersioningMode.WORKER_VERSIONING_MODE_VERSIONED;
 
 import dev.anabranch.engine.state.Errors;
-import dev.anabranch.protocol.FormatVersions;
 import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
 
@@ -87,15 +86,6 @@ public final class VersionIds {
     checkLength("build ID", buildId);
     if (buildId.equals(LEGACY_UNVERSIONED)) {
       throw Errors.createInvalidArgument("The build ID '%s' is reserved.", buildId);
-    }
-  }
-
-  /** Throws {@code FAILED_PRECONDITION} while a site can still run a release without versioning. */
-  public static void requireFormatVersion(int formatVersion) {
-    if (formatVersion < FormatVersions.VERSION_2) {
-      throw Errors.createFailedPrecondition(
-          "Worker versioning needs format version %d, and the deployment has %d. Upgrade every site first.",
-          FormatVersions.VERSION_2, formatVersion);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.anabranch.engine.versioning;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DerivedAttributes;
 import dev.anabranch.engine.state.Fields;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
@@ -24,8 +23,7 @@ public final class VersioningDescriptions {
       Decision decision,
       RespondWorkflowTaskCompletedRequest request,
       WorkflowTaskCompletedEventAttributes.Builder completed) {
-    if (!request.hasDeploymentOptions()
-        || decision.getContext().formatVersion() < FormatVersions.VERSION_2) {
+    if (!request.hasDeploymentOptions()) {
       return;
     }
     WorkerDeploymentOptions options = request.getDeploymentOptions();

@@ -45,7 +45,6 @@ public final class VersioningOverrides {
   /** Throws unless a run on {@code queueName} can be given {@code override}. */
   public static void checkOverride(
       Decision decision, VersioningOverride override, String queueName) {
-    VersionIds.requireFormatVersion(decision.getContext().formatVersion());
     String versionId = VersionIds.fromVersion(getVersion(normalizeOverride(override)));
     if (!versionId.isEmpty() && !VersionRouter.hasWorkflowQueue(decision, versionId, queueName)) {
       throw Errors.createFailedPrecondition(

@@ -17,7 +17,6 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.testing.TestBranch;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.TaskToken;
 import io.temporal.api.failure.v1.TimeoutFailureInfo;
 import io.temporal.api.workflowservice.v1.PauseActivityRequest;
@@ -196,22 +195,6 @@ class ActivityTest {
         UnpauseActivityRequest.newBuilder().setType("book").setResetAttempts(true).build();
     branch.execute(decision -> ActivityControlHandler.unpauseActivities(decision, unpause));
     assertThat(branch.startActivity(SCHEDULED_EVENT_ID).getAttempt()).isEqualTo(1);
-  }
-
-  @Test
-  void unpauseMovesNoDeadlineWhileASiteWouldNotFoldThat() {
-    branch.setFormatVersion(FormatVersions.VERSION_2);
-    branch.completeTask(scheduleActivity("book"));
-    long scheduledTimeMillis = branch.getRun().getActivities(0).getScheduledTimeMillis();
-    var pause = PauseActivityRequest.newBuilder().setId("book").build();
-    branch.execute(decision -> ActivityControlHandler.pauseActivities(decision, pause));
-    branch.advanceTime(1_000);
-
-    var unpause = UnpauseActivityRequest.newBuilder().setId("book").build();
-    branch.execute(decision -> ActivityControlHandler.unpauseActivities(decision, unpause));
-
-    assertThat(branch.getRun().getActivities(0).getScheduledTimeMillis())
-        .isEqualTo(scheduledTimeMillis);
   }
 
   @Test

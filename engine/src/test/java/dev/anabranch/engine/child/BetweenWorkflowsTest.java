@@ -18,7 +18,6 @@ import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.testing.TestBranch;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.ParentClosePolicy;
@@ -103,21 +102,6 @@ class BetweenWorkflowsTest {
     child.deliverMessagesTo(winner);
 
     assertThat(winner.getEventTypes(6)).isEmpty();
-  }
-
-  @Test
-  void appliesTheParentClosePolicyToTheLosersChildUnderFormatVersion1() {
-    TestBranch winner = parent.fork();
-    winner.setFormatVersion(FormatVersions.VERSION_1);
-    parent.completeTask(START_CHILD);
-    parent.deliverMessagesTo(child);
-    winner.reinjectFrom(parent);
-    assertThat(winner.getState().getOutboxList()).isEmpty();
-    winner.completeTask(completeRun("done"));
-    winner.deliverMessagesTo(child);
-
-    assertThat(child.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
-    assertThat(winner.getState().getOrphanedChildrenList()).isEmpty();
   }
 
   @ParameterizedTest

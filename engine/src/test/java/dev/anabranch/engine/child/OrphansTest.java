@@ -17,7 +17,6 @@ import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.task.StartedWorkflowTask;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.testing.TestBranch;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payload;
@@ -407,19 +406,6 @@ class OrphansTest {
     deliverMessages(scheduled, grandchild);
 
     assertThat(Suspensions.isSuspended(grandchild.getState())).isTrue();
-  }
-
-  @Test
-  void formatVersion1SendsATerminationInsteadOfACommand() {
-    winner.setFormatVersion(FormatVersions.VERSION_1);
-
-    winner.reinjectFrom(loser);
-    winner.completeTask(completeRun("done"));
-
-    assertThat(winner.getState().getOutboxList())
-        .singleElement()
-        .matches(
-            message -> message.getRequestEvent().hasWorkflowExecutionTerminatedEventAttributes());
   }
 
   private void assertSuspendedUntilParentDecides(TestBranch descendant, boolean isAdopted) {

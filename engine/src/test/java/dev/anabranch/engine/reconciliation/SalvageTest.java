@@ -10,7 +10,6 @@ import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.testing.TestBranch;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -87,7 +86,7 @@ class SalvageTest {
     TestBranch winner = loser.fork();
     Command book =
         scheduleActivity("book", command -> command.getTaskQueueBuilder().setName("maersk"));
-    loser.setFormatVersion(FormatVersions.VERSION_3 - 1);
+    loser.omitVersion3StepKeys();
     loser.completeTask(book);
     loser.completeActivity(loser.startActivity(5), "booked");
 
@@ -145,7 +144,7 @@ class SalvageTest {
     Command charge =
         scheduleActivity(
             "charge", command -> command.getRetryPolicyBuilder().setMaximumAttempts(1));
-    loser.setFormatVersion(FormatVersions.VERSION_3 - 1);
+    loser.omitVersion3StepKeys();
     loser.completeTask(reserve);
     loser.completeActivity(loser.startActivity(5), "reserved");
     loser.completeTask(charge);

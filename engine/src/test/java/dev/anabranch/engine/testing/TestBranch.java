@@ -90,6 +90,7 @@ public final class TestBranch {
   private long failoverVersion = 1;
   private long nowMillis = START_MILLIS;
 
+  private boolean omitsVersion3StepKeys;
   private int formatVersion = FormatVersions.CURRENT;
 
   public TestBranch(String workflowId) {
@@ -138,12 +139,20 @@ public final class TestBranch {
                 UnaryOperator.identity()));
     T result = handler.apply(decision);
     if (decision.hasRecords()) {
-      transitions.add(copySerialized(decision.toTransition()));
-      state = decision.getState();
+      Transition.Builder transition = decision.toTransition().toBuilder();
+      if (omitsVersion3StepKeys) {
+        transition
+            .getRecordsBuilderList()
+            .forEach(record -> record.clearFailedStep().clearStepKeyHasTaskQueue());
+      }
+      transitions.add(copySerialized(transition.build()));
       TransitionApplier applier =
           new TransitionApplier(WorkflowState.getDefaultInstance(), _ -> {});
       transitions.forEach(applier::applyTransition);
-      assertThat(state).isEqualTo(applier.getState());
+      state = applier.getState();
+      if (!omitsVersion3StepKeys) {
+        assertThat(decision.getState()).isEqualTo(state);
+      }
     }
     return result;
   }
@@ -346,6 +355,11 @@ public final class TestBranch {
 
   public void setLimits(WorkflowLimits limits) {
     this.limits = limits;
+  }
+
+  /** Stores the steps of later decisions as releases 0.1.0 and 0.2.0 did. */
+  public void omitVersion3StepKeys() {
+    omitsVersion3StepKeys = true;
   }
 
   public void setFormatVersion(int formatVersion) {

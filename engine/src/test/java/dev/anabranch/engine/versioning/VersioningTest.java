@@ -9,7 +9,6 @@ import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.testing.Commands;
 import dev.anabranch.engine.testing.TestBranch;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.RunDeleted;
@@ -152,15 +151,11 @@ class VersioningTest {
   }
 
   @Test
-  void overrideNeedsAKnownVersionAndFormatVersion2() {
+  void overrideNeedsAKnownVersion() {
     TestBranch.assertFailsWith(
         Code.FAILED_PRECONDITION, () -> setOverride(branch, createPinnedOverride("shipping:3")));
     TestBranch.assertFailsWith(
         Code.INVALID_ARGUMENT, () -> setOverride(branch, createPinnedOverride("shipping:")));
-
-    branch.setFormatVersion(FormatVersions.VERSION_1);
-    TestBranch.assertFailsWith(
-        Code.FAILED_PRECONDITION, () -> setOverride(branch, createPinnedOverride(OLD_VERSION)));
   }
 
   private void completePinnedTask(String versionId, Command... commands) {

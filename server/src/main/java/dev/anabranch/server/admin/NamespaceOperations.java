@@ -2,7 +2,6 @@ package dev.anabranch.server.admin;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.DeleteNamespaceCommand;
@@ -21,7 +20,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -90,7 +88,7 @@ final class NamespaceOperations {
             .setName(request.getNamespace())
             .setActiveSite(request.getActiveSite().isEmpty() ? localSite : request.getActiveSite())
             .addAllSites(request.getSitesList())
-            .setSettings(requireSupportedSettings(request.getSettings()));
+            .setSettings(request.getSettings());
     return changeNamespace(
         namespaceId, DirectoryCommand.newBuilder().setCreateNamespace(command), context);
   }
@@ -110,18 +108,11 @@ final class NamespaceOperations {
   /** Also starts a change to {@code sites}, unless that list is empty. */
   CompletableFuture<NamespaceRecord> updateNamespace(
       NamespaceRecord namespace, SettingsUpdate settings, List<String> sites, CallContext context) {
-    boolean changesSites =
-        !sites.isEmpty() && !Set.copyOf(sites).equals(Set.copyOf(namespace.getSitesList()));
-    if (changesSites) {
-      requireVersion2("A change of sites");
-    }
     UpdateNamespaceCommand.Builder command =
         UpdateNamespaceCommand.newBuilder()
             .setNamespaceId(namespace.getId())
-            .setSettings(requireSupportedSettings(settings));
-    if (directory.getFormatVersion() >= FormatVersions.VERSION_2) {
-      command.addAllSites(sites);
-    }
+            .setSettings(settings)
+            .addAllSites(sites);
     return changeNamespace(
         namespace.getId(), DirectoryCommand.newBuilder().setUpdateNamespace(command), context);
   }
@@ -140,27 +131,6 @@ final class NamespaceOperations {
     return client
         .executeCommand(command, context::getReplyTime)
         .thenApply(snapshot -> snapshot.getSite(site));
-  }
-
-  /** The serving node checks, because a global leader of release 0.1.0 ignores unknown fields. */
-  private SettingsUpdate requireSupportedSettings(SettingsUpdate settings) {
-    boolean needsVersion2 =
-        settings.hasSalvageByInputActivityTypes()
-            || settings.hasMultiSiteActivityTypes()
-            || settings.hasDurability();
-    if (needsVersion2) {
-      requireVersion2("The setting");
-    }
-    return settings;
-  }
-
-  private void requireVersion2(String subject) {
-    if (directory.getFormatVersion() < FormatVersions.VERSION_2) {
-      throw new ApiException(
-          Code.FAILED_PRECONDITION,
-          "%s needs format version 2, and the deployment has version %d. Upgrade every site first."
-              .formatted(subject, directory.getFormatVersion()));
-    }
   }
 
   private CompletableFuture<NamespaceRecord> changeNamespace(

@@ -23,7 +23,6 @@ import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
-import dev.anabranch.server.store.PartitionTable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -167,14 +166,13 @@ public final class RestoreSource implements InitialState {
   }
 
   private StateChunk markRestored(GroupId group, StateChunk lastChunk) {
-    WriteBatch mark = new WriteBatch();
-    if (group.equals(GroupId.GLOBAL_METADATA)) {
-      mark.put(
-          MetadataTable.RESTORED.startKey().build(),
-          Longs.toByteArray(info.getDirectory().getCreateMillis()));
-    } else {
-      mark.put(PartitionTable.RESTORED.startKey().build(), new byte[0]);
+    if (!group.equals(GroupId.GLOBAL_METADATA)) {
+      return lastChunk;
     }
+    WriteBatch mark = new WriteBatch();
+    mark.put(
+        MetadataTable.RESTORED.startKey().build(),
+        Longs.toByteArray(info.getDirectory().getCreateMillis()));
     return lastChunk.toBuilder()
         .setWrites(lastChunk.getWrites().concat(mark.drainEncoded()))
         .build();

@@ -13,7 +13,6 @@ import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.JobDefinition;
 import dev.anabranch.protocol.job.JobProgress;
@@ -61,14 +60,12 @@ public final class BatchJobs {
           "Batch operation %s has already run. Use another job ID to run it again."
               .formatted(request.getJobId()));
     }
-    boolean derivesIds = decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
     saveBatch(
         decision,
         JobDefinition.newBuilder()
             .setBatch(request)
-            .setCreationRequestId(
-                derivesIds ? deriveCreationId(decision, request) : decision.generateUuid())
-            .setDerivesIdsFromWorkflow(derivesIds)
+            .setCreationRequestId(deriveCreationId(decision, request))
+            .setDerivesIdsFromWorkflow(true)
             .build(),
         BatchProgress.newBuilder()
             .setState(BATCH_OPERATION_STATE_RUNNING)
@@ -111,9 +108,7 @@ public final class BatchJobs {
     Job job = loadJob(decision.getRun());
     if (decision.hasOpenRun()) {
       saveStop(decision, job);
-      if (JobInputs.isSupported(decision)) {
-        JobInputs.appendInput(decision, getStopId(job), STOP_FIELD, ByteString.EMPTY);
-      }
+      JobInputs.appendInput(decision, getStopId(job), STOP_FIELD, ByteString.EMPTY);
     } else if (!isRetry) {
       throw Errors.createNotFound("The batch operation has already ended.");
     }

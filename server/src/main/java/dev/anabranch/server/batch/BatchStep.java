@@ -8,7 +8,6 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.BatchProgressOrBuilder;
 import dev.anabranch.protocol.job.BatchTarget;
@@ -276,10 +275,7 @@ final class BatchStep implements JobStep {
   private static boolean saveProgress(Decision decision, Job stepJob, BatchProgress progress) {
     Job job = BatchJobs.loadOpenJob(decision.getRun());
     boolean hasPendingTargets = progress.getPendingTargetsCount() > 0;
-    // A site of an older format would skip the pending targets, so the whole page is repeated.
-    boolean isUnreadable =
-        hasPendingTargets && decision.getContext().formatVersion() < FormatVersions.VERSION_3;
-    if (!job.equals(stepJob) || isUnreadable || progress.equals(job.progress().getBatch())) {
+    if (!job.equals(stepJob) || progress.equals(job.progress().getBatch())) {
       return false;
     }
     long processedCount =

@@ -9,7 +9,6 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
@@ -133,13 +132,6 @@ final class DeclarationManager {
           "Site "
               + localSite
               + " is retired, or has not joined since it started with empty or restored disks.");
-    }
-    if (directory.getFormatVersion() < FormatVersions.VERSION_2) {
-      throw new ApiException(
-          Code.FAILED_PRECONDITION,
-          "A declaration needs format version 2, and the deployment has version "
-              + directory.getFormatVersion()
-              + ".");
     }
   }
 

@@ -8,7 +8,6 @@ import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVO
 import com.google.protobuf.util.Durations;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
@@ -322,37 +321,18 @@ final class FailoverCoordinator {
     List<String> candidates = listHealthyStandbys(namespace);
     if (attempt.getKind() != FAILOVER_KIND_AUTOMATIC
         || candidates.stream().allMatch(attempt.getTargetSite()::equals)) {
-      completeRevocation(namespace, attempt, attempt.getTargetSite());
+      completeAttempt(namespace.getId(), attempt, attempt.getTargetSite());
       return;
     }
     Futures.handleOnLoop(
         loop,
         probe.rankEligibleSites(namespace.getId(), candidates),
         sites ->
-            completeRevocation(
-                namespace, attempt, sites.isEmpty() ? attempt.getTargetSite() : sites.getFirst()),
-        _ -> completeRevocation(namespace, attempt, attempt.getTargetSite()));
-  }
-
-  /** A target without a lease gets the version at once, so that another failover can replace it. */
-  private void completeRevocation(
-      NamespaceRecord namespace, FailoverRecord attempt, String selectedSite) {
-    if (writer.getStaged().getFormatVersion() >= FormatVersions.VERSION_2
-        || monitor.hasLapsed(selectedSite, Duration.ZERO)) {
-      completeAttempt(namespace.getId(), attempt, selectedSite);
-      return;
-    }
-    Futures.handleOnLoop(
-        loop,
-        probe.requireConfirmedHistory(namespace, selectedSite),
-        _ -> completeAttempt(namespace.getId(), attempt, selectedSite),
-        failure -> {
-          LOGGER.warn(
-              "The failover of namespace {} waits: {}", namespace.getName(), failure.getMessage());
-          loop.schedule(
-              REFUSAL_RETRY_INTERVAL,
-              () -> startedAttemptIds.remove(namespace.getId(), attempt.getAttemptId()));
-        });
+            completeAttempt(
+                namespace.getId(),
+                attempt,
+                sites.isEmpty() ? attempt.getTargetSite() : sites.getFirst()),
+        _ -> completeAttempt(namespace.getId(), attempt, attempt.getTargetSite()));
   }
 
   private void completeAttempt(String namespaceId, FailoverRecord attempt, String selectedSite) {

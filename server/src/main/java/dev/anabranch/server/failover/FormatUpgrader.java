@@ -25,7 +25,6 @@ final class FormatUpgrader {
   private static final Logger LOGGER = LoggerFactory.getLogger(FormatUpgrader.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
-  /** A node of format version 1 answers with an error, because it lacks this method. */
   private static final PeerMethod<Empty, FormatRange> GET_FORMAT_RANGE =
       new PeerMethod<>("format.range", TrafficClass.CONTROL, Empty.parser(), FormatRange.parser());
 
@@ -43,27 +42,10 @@ final class FormatUpgrader {
   static void registerHandler(Transport transport, int maxFormatVersion) {
     FormatRange range =
         FormatRange.newBuilder()
-            .setMinVersion(FormatVersions.OLDEST_SUPPORTED)
+            .setMinVersion(FormatVersions.OLDEST_PEER)
             .setMaxVersion(maxFormatVersion)
             .build();
     transport.register(GET_FORMAT_RANGE, (_, _) -> CompletableFuture.completedFuture(range));
-  }
-
-  /** Completes with whether a node of {@code site} answers that it has a later version than 1. */
-  static CompletableFuture<Boolean> isUpgraded(FailoverContext context, String site) {
-    return Futures.collectAll(
-            context.topology().getNodes(site).stream()
-                .map(
-                    node ->
-                        context
-                            .transport()
-                            .call(node, GET_FORMAT_RANGE, Empty.getDefaultInstance(), POLL_INTERVAL)
-                            .handle(
-                                (range, failure) ->
-                                    failure == null
-                                        && range.getMaxVersion() > FormatVersions.VERSION_1))
-                .toList())
-        .thenApply(answers -> answers.contains(true));
   }
 
   /** Only the answers of one round count, because a node can be replaced between rounds. */

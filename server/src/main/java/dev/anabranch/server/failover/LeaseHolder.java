@@ -12,7 +12,6 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.lease.GrantRequest;
 import dev.anabranch.protocol.lease.GrantResponse;
 import dev.anabranch.protocol.lease.LeaseStatus;
@@ -234,7 +233,6 @@ final class LeaseHolder {
   private void recordChangedVoters(SiteIdentity requester) {
     MetadataVoters voters = describeVoters(requester);
     if (isRecordingVoters
-        || context.cache().getSnapshot().getFormatVersion() < FormatVersions.VERSION_3
         || voters.getNamesList().equals(getSiteRecord().getMetadataVoters().getNamesList())) {
       return;
     }

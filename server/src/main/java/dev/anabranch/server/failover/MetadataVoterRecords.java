@@ -2,7 +2,6 @@ package dev.anabranch.server.failover;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.lease.SiteIdentity;
 import dev.anabranch.protocol.namespace.MetadataVoters;
 import dev.anabranch.protocol.namespace.RecordVotersCommand;
@@ -32,7 +31,7 @@ final class MetadataVoterRecords {
     MetadataVoters recorded = site.getMetadataVoters();
     if (site.getIncarnation() == command.getIncarnation()
         && command.getMetadataVoters().getRenewalCount() > recorded.getRenewalCount()) {
-      change.putSite(replaceVoters(change, site, recorded, command.getMetadataVoters()));
+      change.putSite(replaceVoters(site, recorded, command.getMetadataVoters()));
     }
   }
 
@@ -45,7 +44,7 @@ final class MetadataVoterRecords {
       // The previous incarnation can register again, so its voters do not become former ones.
       recorded.clearNames();
     }
-    return replaceVoters(change, successor, recorded.build(), command.getMetadataVoters());
+    return replaceVoters(successor, recorded.build(), command.getMetadataVoters());
   }
 
   /**
@@ -87,10 +86,7 @@ final class MetadataVoterRecords {
   }
 
   private static SiteRecord replaceVoters(
-      DirectoryChange change, SiteRecord site, MetadataVoters recorded, MetadataVoters reported) {
-    if (change.getBase().getFormatVersion() < FormatVersions.VERSION_3) {
-      return site;
-    }
+      SiteRecord site, MetadataVoters recorded, MetadataVoters reported) {
     List<String> formerNames =
         Stream.concat(recorded.getFormerNamesList().stream(), recorded.getNamesList().stream())
             .filter(name -> !reported.getNamesList().contains(name))

@@ -1,7 +1,6 @@
 package dev.anabranch.server.failover;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
@@ -11,20 +10,16 @@ import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Fence;
 import dev.anabranch.protocol.replication.FenceRequest;
-import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.protocol.replication.SiteChangeBarrier;
 import dev.anabranch.server.replication.ReplicationControl;
-import dev.anabranch.server.replication.Watermarks;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,14 +33,12 @@ final class ReplicationProbe {
   private static final Duration COMPARISON_TIMEOUT = Duration.ofMillis(500);
   private static final Duration TARGET_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
-  private final FailoverContext context;
   private final ReplicationControl control;
   private final NodeClock clock;
   private final EventLoop loop;
   private final int partitionCount;
 
   ReplicationProbe(FailoverContext context) {
-    this.context = context;
     this.control = new ReplicationControl(context.router());
     this.clock = context.runtime().getClock();
     this.loop = context.runtime().getControlLoop();
@@ -75,58 +68,6 @@ final class ReplicationProbe {
                             namespace.getId(),
                             extendLastCall(remainingTime)))
                 .thenApply(status -> requireRecovered(status, targetSite)));
-  }
-
-  /**
-   * Fails unless {@code targetSite} will start from all confirmed history of the revoked version of
-   * {@code namespace}. A site of format version 1 activates without a fence, so each of its
-   * partitions must already have what a second site has.
-   */
-  CompletableFuture<?> requireConfirmedHistory(NamespaceRecord namespace, String targetSite) {
-    List<String> otherSites =
-        namespace.getSitesList().stream().filter(site -> !site.equals(targetSite)).toList();
-    if (otherSites.size() < 2) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return FormatUpgrader.isUpgraded(context, targetSite)
-        .thenCompose(
-            isUpgraded ->
-                isUpgraded
-                    ? CompletableFuture.completedFuture(List.of())
-                    : callAllPartitions(
-                        index -> requireCoveredSite(namespace, index, targetSite, otherSites)));
-  }
-
-  private CompletableFuture<Boolean> requireCoveredSite(
-      NamespaceRecord namespace, int partitionIndex, String targetSite, List<String> otherSites) {
-    Function<String, CompletableFuture<Long>> readSequence =
-        site ->
-            control
-                .getStatus(site, partitionIndex, namespace.getId(), TARGET_CHECK_TIMEOUT)
-                .thenApply(
-                    status ->
-                        Watermarks.getOrStart(
-                                Lists.transform(status.getLogsList(), LogStatus::getWatermark),
-                                namespace.getFailoverVersion())
-                            .getSequence());
-    return Futures.collectAll(
-            otherSites.stream()
-                .map(site -> readSequence.apply(site).exceptionally(_ -> Long.MAX_VALUE))
-                .toList())
-        .thenCompose(
-            sequences ->
-                readSequence
-                    .apply(targetSite)
-                    .thenApply(
-                        sequence -> {
-                          if (sequence < Collections.min(sequences)) {
-                            throw new ApiException(
-                                Code.UNAVAILABLE,
-                                "partition %d of site %s can lack confirmed history"
-                                    .formatted(partitionIndex, targetSite));
-                          }
-                          return true;
-                        }));
   }
 
   /** Completes when no partition of {@code site} can act on a record before {@code namespace}. */

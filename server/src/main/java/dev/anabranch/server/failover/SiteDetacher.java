@@ -1,6 +1,5 @@
 package dev.anabranch.server.failover;
 
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
 import dev.anabranch.server.namespace.NamespaceSites;
@@ -60,11 +59,10 @@ final class SiteDetacher {
                 .filter(site -> monitor.hasLapsed(site, Duration.ZERO))
                 .toList(),
             deploymentSites.stream().filter(monitor::hasLease).toList());
-    if ((inputs.equals(lastInputs)
-            && incompleteCount == 0
-            && !isAwaitingRecording
-            && !isAwaitingCatchUp)
-        || writer.getStaged().getFormatVersion() < FormatVersions.VERSION_2) {
+    if (inputs.equals(lastInputs)
+        && incompleteCount == 0
+        && !isAwaitingRecording
+        && !isAwaitingCatchUp) {
       return;
     }
     lastInputs = inputs;
@@ -107,10 +105,8 @@ final class SiteDetacher {
 
   private void startDetachment(NamespaceRecord namespace, String site) {
     incompleteCount++;
-    int formatVersion = writer.getStaged().getFormatVersion();
     writer.stageChange(
-        change ->
-            change.putNamespace(NamespaceSites.startDetachment(namespace, site, formatVersion)));
+        change -> change.putNamespace(NamespaceSites.startDetachment(namespace, site)));
   }
 
   private void advanceDetachment(NamespaceRecord namespace, List<String> leasedSites) {

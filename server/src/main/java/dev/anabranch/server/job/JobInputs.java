@@ -4,7 +4,6 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -15,11 +14,6 @@ import io.temporal.api.history.v1.HistoryEvent;
 /** Stores a client's change of a job as an input, so that it survives a rollback (R7). */
 public final class JobInputs {
   private JobInputs() {}
-
-  /** Returns whether every site can re-inject such an input. */
-  public static boolean isSupported(Decision decision) {
-    return decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
-  }
 
   /** Records the input {@code inputId}, which has {@code data} in the memo field {@code field}. */
   public static void appendInput(Decision decision, String inputId, String field, ByteString data) {

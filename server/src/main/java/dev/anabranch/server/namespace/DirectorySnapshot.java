@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class DirectorySnapshot {
   /** The directory before the first commit. */
   public static final DirectorySnapshot EMPTY =
-      new DirectorySnapshot(0, FormatVersions.VERSION_1, Map.of(), List.of());
+      new DirectorySnapshot(0, FormatVersions.OLDEST_PEER, Map.of(), List.of());
 
   private final long revision;
   private final int formatVersion;

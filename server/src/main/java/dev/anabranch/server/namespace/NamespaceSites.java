@@ -3,7 +3,6 @@ package dev.anabranch.server.namespace;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteChange;
 import dev.anabranch.protocol.namespace.SiteDetachment;
@@ -81,20 +80,15 @@ public final class NamespaceSites {
   }
 
   /** Returns {@code namespace} with the start of the detachment of {@code site}. */
-  public static NamespaceRecord.Builder startDetachment(
-      NamespaceRecord namespace, String site, int formatVersion) {
+  public static NamespaceRecord.Builder startDetachment(NamespaceRecord namespace, String site) {
     NamespaceRecord.Builder updated =
         namespace.toBuilder().setDetachment(SiteDetachment.newBuilder().setSite(site));
-    return namespace.getSitesCount() == 2
-        ? addLaggingSites(updated, List.of(site), formatVersion)
-        : updated;
+    return namespace.getSitesCount() == 2 ? addLaggingSites(updated, List.of(site)) : updated;
   }
 
   private static NamespaceRecord.Builder addLaggingSites(
-      NamespaceRecord.Builder namespace, List<String> sites, int formatVersion) {
-    return formatVersion < FormatVersions.VERSION_3
-        ? namespace
-        : namespace.addAllLaggingSites(subtractSites(sites, namespace.getLaggingSitesList()));
+      NamespaceRecord.Builder namespace, List<String> sites) {
+    return namespace.addAllLaggingSites(subtractSites(sites, namespace.getLaggingSitesList()));
   }
 
   public static NamespaceRecord completeDetachment(
@@ -122,10 +116,8 @@ public final class NamespaceSites {
   }
 
   /** Returns whether a standby can take over, or is in the last step of its join. */
-  public static boolean hasStandby(NamespaceRecord namespace, int formatVersion) {
-    return formatVersion < FormatVersions.VERSION_3
-        ? cancelChange(namespace).getReplicated()
-        : namespace.getReplicated() && !awaitsFirstStandby(namespace);
+  public static boolean hasStandby(NamespaceRecord namespace) {
+    return namespace.getReplicated() && !awaitsFirstStandby(namespace);
   }
 
   public static boolean isJoining(NamespaceRecord namespace, String site) {
@@ -170,8 +162,7 @@ public final class NamespaceSites {
           .addAllSites(subtractSites(sites, namespace.getRetiredSitesList()));
     }
     if (!namespace.getReplicated()) {
-      addLaggingSites(
-          updated, siteChange.getJoiningSitesList(), change.getBase().getFormatVersion());
+      addLaggingSites(updated, siteChange.getJoiningSitesList());
     }
     for (String site : siteChange.getJoiningSitesList()) {
       updated.putReplacementIncarnations(site, change.getRevision());

@@ -60,7 +60,6 @@ public final class WorkerDeploymentEditor {
 
   public static void applyCommand(
       DirectoryChange change, WorkerDeploymentCommand command, long nowMillis) {
-    VersionIds.requireFormatVersion(change.getBase().getFormatVersion());
     VersionIds.checkDeploymentName(command.getDeploymentName());
     WorkerDeploymentEditor editor = new WorkerDeploymentEditor(change, command, nowMillis);
     editor.editDeployment();

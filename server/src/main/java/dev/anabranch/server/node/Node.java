@@ -85,8 +85,7 @@ public final class Node implements AutoCloseable {
             environment.disk(),
             environment.store(),
             transport,
-            environment.consensusOptions().withUnreplicated(replicaCount == 1),
-            this::getDeploymentFormat);
+            environment.consensusOptions().withUnreplicated(replicaCount == 1));
     membership =
         new Membership(
             createMembershipOptions(config, environment.consensusOptions().initialState()),
@@ -164,10 +163,6 @@ public final class Node implements AutoCloseable {
         new ReplicationMetrics(runtime.getMeterRegistry()),
         config.replication().logLimit().bytes(),
         new ConcurrentHashMap<>());
-  }
-
-  private int getDeploymentFormat() {
-    return failover.getDirectory().getFormatVersion();
   }
 
   private void wireAdmin(NodeRuntime runtime, NodeConfig config) {

@@ -65,17 +65,6 @@ public final class WorkflowTransaction {
     return entry.getTree().getWinningBranch().contains(id);
   }
 
-  /** Returns whether every site stores a transition of this workflow at the current version. */
-  public boolean isCurrentVersionAtAllSites() {
-    return entry.getTree().getWinningBranch().ranges().stream()
-        .filter(range -> range.failoverVersion() == decision.getFailoverVersion())
-        .anyMatch(
-            range ->
-                replication
-                    .confirmations()
-                    .isStoredAtAllSites(getKey().namespaceId(), range.getFirstId()));
-  }
-
   /**
    * Completes each pending activity whose result a losing branch holds, unless it can wait for a
    * pending input that preceded that result. The partition does this before and after the handler.

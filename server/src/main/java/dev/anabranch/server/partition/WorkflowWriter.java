@@ -6,7 +6,6 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.RunFate;
@@ -119,12 +118,10 @@ public final class WorkflowWriter {
             ? entry.getRecentEvents().addTransition(folded.transition(), after.getRun())
             : RecentEvents.EMPTY);
     entry.addFoldedRow(folded.transition().bytes());
-    if (context.getDirectory().getFormatVersion() >= FormatVersions.VERSION_3) {
-      HeartbeatDetails.trackTransition(entry.getHeadBuilder(), transition, after.getRun())
-          .forEach(id -> heartbeatHandler.handleHeartbeat(entry.getKey(), transition.getId(), id));
-      RejectedArguments.trackTransition(entry.getHeadBuilder(), transition, after.getRun())
-          .forEach(id -> heartbeatHandler.handleHeartbeat(entry.getKey(), transition.getId(), id));
-    }
+    HeartbeatDetails.trackTransition(entry.getHeadBuilder(), transition, after.getRun())
+        .forEach(id -> heartbeatHandler.handleHeartbeat(entry.getKey(), transition.getId(), id));
+    RejectedArguments.trackTransition(entry.getHeadBuilder(), transition, after.getRun())
+        .forEach(id -> heartbeatHandler.handleHeartbeat(entry.getKey(), transition.getId(), id));
     writeCheckpointIfDue(entry);
     boolean startsSegment =
         transition.getId().getFailoverVersion() != transition.getParentId().getFailoverVersion();

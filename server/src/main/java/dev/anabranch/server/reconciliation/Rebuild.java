@@ -4,7 +4,6 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
@@ -41,7 +40,6 @@ final class Rebuild {
   // Folding so short a history from the root costs less than a search for a checkpoint.
   private static final int MAX_BYTES_WITHOUT_CHECKPOINT = 8 << 10;
   private static final int FIXED_SLICE_COST = 4;
-  private static final int MAX_PAGES_BEFORE_VERSION_3 = 16;
 
   private final WorkflowStore store;
   private final Supplier<BranchRepair> repairFactory;
@@ -258,14 +256,7 @@ final class Rebuild {
   }
 
   private ChangedRuns createChangedRuns(WorkflowState foldedState) {
-    // A node of an earlier format version would leave an index update unfinished. So there, only a
-    // rebuild that endangers the heap has one.
-    int pageCount =
-        store.getContext().getDirectory().getFormatVersion() >= FormatVersions.VERSION_3
-            ? 1
-            : MAX_PAGES_BEFORE_VERSION_3;
-    return new ChangedRuns(
-        entry, foldedState, (long) pageCount * IndexUpdater.MAX_PAGE_INDEX_BYTES);
+    return new ChangedRuns(entry, foldedState, IndexUpdater.MAX_PAGE_INDEX_BYTES);
   }
 
   private void writeProgress(BranchFold fold) {

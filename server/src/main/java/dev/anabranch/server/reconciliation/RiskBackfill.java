@@ -8,7 +8,6 @@ import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
@@ -117,8 +116,7 @@ final class RiskBackfill {
               row -> ReportIndexer.writeInputRow(store.getSession(), row.getKey(), row.getValue()));
           if (!page.nextKey.isEmpty()) {
             indexRecordsFrom(page.nextKey.toByteArray());
-          } else if (store.getContext().getDirectory().getFormatVersion()
-              > FormatVersions.VERSION_1) {
+          } else {
             store.getSession().put(getCompletionKey(), COMPLETION_VALUE);
           }
         });

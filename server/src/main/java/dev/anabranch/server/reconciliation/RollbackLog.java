@@ -8,7 +8,6 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
@@ -36,8 +35,6 @@ import java.util.Map;
  * only through the record that the switch stores, and expire like records if no switch follows.
  */
 final class RollbackLog {
-  /** An earlier format version reports no staged part, so only the heap's limit justifies one. */
-  private static final int MIN_STAGED_PARTS_BEFORE_VERSION_3 = 64;
 
   private static final long SEQUENCES_PER_MILLI = 1_000;
 
@@ -80,11 +77,7 @@ final class RollbackLog {
 
   /** Moves the closed parts of a tail whose switch is being prepared from the heap to rows. */
   void stageParts(WorkflowKey key, RollbackParts parts) {
-    int minPartCount =
-        store.getContext().getDirectory().getFormatVersion() >= FormatVersions.VERSION_3
-            ? 1
-            : MIN_STAGED_PARTS_BEFORE_VERSION_3;
-    if (parts.getClosedParts().size() < minPartCount) {
+    if (parts.getClosedParts().isEmpty()) {
       return;
     }
     int index = parts.getStagedParts().getCount();

@@ -1,14 +1,11 @@
 package dev.anabranch.server.replication;
 
 import com.google.common.collect.Maps;
-import com.google.rpc.Code;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
 import dev.anabranch.protocol.replication.AcceptanceBound;
 import dev.anabranch.protocol.replication.LogStatus;
-import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.NamespaceSites;
@@ -19,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -29,7 +25,6 @@ import java.util.function.ToLongFunction;
 final class ActivationQuorum {
   private final ReplicationSession session;
   private final OriginLogs logs;
-  private final PeerSites peers;
   private final VersionFences fences;
   private final SegmentFetcher fetcher;
   private final NamespaceRecord namespace;
@@ -39,13 +34,11 @@ final class ActivationQuorum {
   ActivationQuorum(
       ReplicationSession session,
       OriginLogs logs,
-      PeerSites peers,
       VersionFences fences,
       SegmentFetcher fetcher,
       NamespaceRecord namespace) {
     this.session = session;
     this.logs = logs;
-    this.peers = peers;
     this.fences = fences;
     this.fetcher = fetcher;
     this.namespace = namespace;
@@ -56,32 +49,13 @@ final class ActivationQuorum {
     if (isIntact(site)) {
       return;
     }
-    Consumer<VersionFenceResponse> recordResponse =
+    session.continueWith(
+        fences.requestFence(site, namespace),
         response -> {
           responsesBySite.put(site, response);
           onResponse.run();
-        };
-    session.continueWith(
-        fences.requestFence(site, namespace),
-        recordResponse,
-        error -> {
-          // During an upgrade, a site of format version 1 cannot fence, but reports what it has.
-          if (error.getCode() == Code.UNIMPLEMENTED
-              && session.context().directory().getFormatVersion() == FormatVersions.VERSION_1) {
-            session.continueWith(
-                peers.getPeer(site).requestMissingEntries(namespace.getId()),
-                exchange -> recordResponse.accept(toFenceResponse(exchange)),
-                _ -> {});
-          }
-        });
-  }
-
-  private VersionFenceResponse toFenceResponse(SiteWatermarks exchange) {
-    VersionFenceResponse.Builder response = VersionFenceResponse.newBuilder();
-    Watermarks.getNamespace(exchange, namespace.getId())
-        .getWatermarksList()
-        .forEach(position -> response.addLogsBuilder().setWatermark(position));
-    return response.build();
+        },
+        _ -> {});
   }
 
   boolean isReached() {

@@ -121,7 +121,7 @@ final class Activator {
             delayedQuorums.remove(namespace.getId());
             onFinished.run();
           };
-      this.quorum = new ActivationQuorum(session, logs, peers, fences, fetcher, namespace);
+      this.quorum = new ActivationQuorum(session, logs, fences, fetcher, namespace);
     }
 
     void startRound() {

@@ -3,7 +3,6 @@ package dev.anabranch.server.replication;
 import com.google.rpc.Code;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogConfirmation;
@@ -108,7 +107,6 @@ final class ConfirmationTracker {
     }
   }
 
-  /** A site of format version 1 has no fences, and accepts whatever it stores. */
   void recordExchange(SiteWatermarks report) {
     for (NamespaceWatermarks namespace : report.getNamespacesList()) {
       completeVersions.recordReport(namespace);
@@ -118,23 +116,15 @@ final class ConfirmationTracker {
         if (log == null) {
           continue;
         }
-        if (index < namespace.getConfirmationsCount()) {
-          LogConfirmation confirmation = namespace.getConfirmations(index);
-          getReports(log).raiseConfirmedSequence(confirmation.getConfirmedSequence());
-          recordAcceptance(report.getSite(), log, confirmation.getAcceptedSequence());
-        } else {
-          recordAcceptance(report.getSite(), log, stored.getSequence());
-        }
+        LogConfirmation confirmation = namespace.getConfirmations(index);
+        getReports(log).raiseConfirmedSequence(confirmation.getConfirmedSequence());
+        recordAcceptance(report.getSite(), log, confirmation.getAcceptedSequence());
       }
     }
   }
 
   void recordShipResponse(String site, OriginLog log, ShipResponse response) {
-    long sequence =
-        response.hasAcceptedSequence()
-            ? response.getAcceptedSequence()
-            : response.getWatermark().getSequence();
-    recordAcceptance(site, log, sequence);
+    recordAcceptance(site, log, response.getAcceptedSequence());
   }
 
   void close() {
@@ -160,7 +150,7 @@ final class ConfirmationTracker {
     return log != null && id.getOriginSequence() <= getConfirmedSequence(log);
   }
 
-  /** The limit matters for a version that a site of format version 1 activated without a fence. */
+  /** The limit matters for a version that was activated without a fence. */
   private long getConfirmedSequence(OriginLog log) {
     if (lacksUnfencedActivation(log)) {
       return 0;
@@ -169,19 +159,13 @@ final class ConfirmationTracker {
         log.getNamespaceId(), log.getVersion(), getReports(log).confirmedSequence);
   }
 
-  /**
-   * A declaration or a site of format version 1 can roll back any earlier entry. Only its lag
-   * window tells which ones.
-   */
+  /** A declaration can roll back any earlier entry. Only its lag window tells which ones. */
   private boolean lacksUnfencedActivation(OriginLog log) {
     NamespaceRecord namespace = session.findLiveNamespace(log.getNamespaceId());
     if (namespace == null) {
       return false;
     }
-    long unfencedVersion =
-        session.context().directory().getFormatVersion() >= FormatVersions.VERSION_2
-            ? namespace.getDeclaredVersion()
-            : namespace.getFailoverVersion();
+    long unfencedVersion = namespace.getDeclaredVersion();
     return log.getVersion() < unfencedVersion
         && logs.listLogs(log.getNamespaceId()).stream()
             .noneMatch(

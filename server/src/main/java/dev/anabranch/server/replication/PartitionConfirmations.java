@@ -57,7 +57,7 @@ final class PartitionConfirmations implements Confirmations {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return namespace != null
         && !namespace.getDeclarationPending()
-        && NamespaceSites.hasStandby(namespace, session.context().directory().getFormatVersion())
+        && NamespaceSites.hasStandby(namespace)
         && SiteQuorums.isConfirmationQuorum(
             namespace, NamespaceSites.listAttachedSites(namespace)::contains);
   }

@@ -39,7 +39,6 @@ public final class PartitionReplication implements PeerBranches {
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final FenceTable fences;
-  private final DiskLossDetector diskLossDetector;
   private final VersionFences versionFences;
   private final ConfirmationTracker confirmations;
   private final StandbyRecovery recovery;
@@ -61,15 +60,13 @@ public final class PartitionReplication implements PeerBranches {
     this.logs = new OriginLogs(session, stored.logs());
     this.storedSnapshots = stored.snapshots();
     this.fences = new FenceTable(session, stored.fences());
-    this.diskLossDetector =
-        new DiskLossDetector(session, stored.isRestored(), stored.logs().isEmpty());
-    this.versionFences = new VersionFences(session, logs, diskLossDetector, stored.versionFences());
+    this.versionFences = new VersionFences(session, logs, stored.versionFences());
     this.confirmations = new ConfirmationTracker(session, logs, versionFences);
     this.versionRaiser = new VersionRaiser(session, logs);
     this.peers = new PeerSites(session, logs);
     this.receivers = new LogReceivers(session, logs, versionFences);
     this.fetcher = new SegmentFetcher(session, logs, versionFences, receivers);
-    this.recovery = new StandbyRecovery(session, logs, peers, versionFences, fetcher);
+    this.recovery = new StandbyRecovery(session, logs, versionFences, fetcher);
     Activator activator = new Activator(session, logs, peers, versionFences, fetcher);
     this.lease = new PartitionWriteLease(session, logs, fences, versionFences, activator);
     this.services =
@@ -92,7 +89,6 @@ public final class PartitionReplication implements PeerBranches {
                     FenceTable.readStoredFences(reader),
                     VersionFences.readStoredFences(reader),
                     StagedSnapshots.readStoredSnapshots(reader),
-                    DiskLossDetector.readMark(reader),
                     RestartGuard.readStoredRecord(reader)))
         .thenApply(
             stored -> {
@@ -164,11 +160,6 @@ public final class PartitionReplication implements PeerBranches {
     subscriptions.add(context.authority().addListener(this::submitNamespaceChange));
     subscriptions.add(
         context.directory().addListener(namespace -> submitNamespaceChange(namespace.getId())));
-    diskLossDetector.start(
-        namespaceId -> {
-          versionFences.recordDiskLoss(namespaceId);
-          submitNamespaceChange(namespaceId);
-        });
     submitAllNamespaces();
     new RestartRecovery(session, versionFences, this::submitAllNamespaces).startAttempt();
   }
@@ -265,6 +256,5 @@ public final class PartitionReplication implements PeerBranches {
       Map<String, Fence> fences,
       Map<String, VersionFence> versionFences,
       Map<String, StagedSnapshot> snapshots,
-      boolean isRestored,
       RestartRecord restart) {}
 }

@@ -1,6 +1,5 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.RenewVersionsCommand;
@@ -121,11 +120,7 @@ final class RestartRecovery {
         renewedDirectory -> finishRenewal(namespaces, renewedDirectory));
   }
 
-  /** Sites of format version 1 can neither renew a version nor answer the fence of a catch-up. */
   private List<NamespaceRecord> listAffectedNamespaces(DirectorySnapshot directory) {
-    if (directory.getFormatVersion() == FormatVersions.VERSION_1) {
-      return List.of();
-    }
     return directory.listLiveNamespaces().stream()
         .filter(namespace -> NamespaceSites.isMember(namespace, session.getLocalSite()))
         .filter(namespace -> !guard.isDeclaredSinceRestart(namespace))

@@ -1,8 +1,6 @@
 package dev.anabranch.server.replication;
 
 import com.google.common.collect.Lists;
-import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
@@ -33,19 +31,13 @@ final class StandbyRecovery {
 
   private final ReplicationSession session;
   private final OriginLogs logs;
-  private final PeerSites peers;
   private final VersionFences fences;
   private final SegmentFetcher fetcher;
   private final TailRecovery tailRecovery;
   private final Set<String> recoveringNamespaceIds = new HashSet<>();
 
   StandbyRecovery(
-      ReplicationSession session,
-      OriginLogs logs,
-      PeerSites peers,
-      VersionFences fences,
-      SegmentFetcher fetcher) {
-    this.peers = peers;
+      ReplicationSession session, OriginLogs logs, VersionFences fences, SegmentFetcher fetcher) {
     this.session = session;
     this.logs = logs;
     this.fences = fences;
@@ -69,22 +61,7 @@ final class StandbyRecovery {
     session.continueWith(
         fences.requestFence(namespace.getActiveSite(), namespace),
         response -> handleResponse(namespace, response),
-        error -> handleFailure(namespace, error));
-  }
-
-  /** An active site of format version 1 has no fences, and reports its positions in an exchange. */
-  private void handleFailure(NamespaceRecord namespace, ApiException error) {
-    if (error.getCode() != Code.UNIMPLEMENTED) {
-      scheduleRestart(namespace.getId());
-      return;
-    }
-    session.continueWith(
-        peers.getPeer(namespace.getActiveSite()).requestMissingEntries(namespace.getId()),
-        response ->
-            startCatchUp(
-                namespace,
-                Watermarks.getNamespace(response, namespace.getId()).getWatermarksList()),
-        _ -> scheduleRestart(namespace.getId()));
+        _ -> scheduleRestart(namespaceId));
   }
 
   private void handleResponse(NamespaceRecord namespace, VersionFenceResponse response) {

@@ -33,15 +33,10 @@ final class VersionFences {
 
   private final ReplicationSession session;
   private final OriginLogs logs;
-  private final DiskLossDetector diskLossDetector;
   private final Map<String, VersionFence> fencesByNamespace;
 
   VersionFences(
-      ReplicationSession session,
-      OriginLogs logs,
-      DiskLossDetector diskLossDetector,
-      Map<String, VersionFence> storedFences) {
-    this.diskLossDetector = diskLossDetector;
+      ReplicationSession session, OriginLogs logs, Map<String, VersionFence> storedFences) {
     this.session = session;
     this.logs = logs;
     this.fencesByNamespace = new HashMap<>(storedFences);
@@ -71,10 +66,8 @@ final class VersionFences {
   boolean isRecoveringFromDiskLoss(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return namespace != null
-        && ((namespace.getReplicated() && diskLossDetector.isPending())
-            || (getReplacementIncarnation(namespace) != 0
-                && getReplacementIncarnation(namespace)
-                    != getFence(namespaceId).getRecoveredIncarnation()));
+        && getReplacementIncarnation(namespace) != 0
+        && getReplacementIncarnation(namespace) != getFence(namespaceId).getRecoveredIncarnation();
   }
 
   /**
@@ -273,14 +266,7 @@ final class VersionFences {
     storeFence(namespaceId, getFence(namespaceId).toBuilder().setAcceptanceBound(bound).build());
   }
 
-  /** Stages the start of a recovery. */
-  void recordDiskLoss(String namespaceId) {
-    storeFence(
-        namespaceId,
-        getFence(namespaceId).toBuilder().setRestarted(true).clearAcceptanceBound().build());
-  }
-
-  /** Like {@link #recordDiskLoss}. The restart ID voids an earlier bound. */
+  /** Stages the start of a recovery. The restart ID voids an earlier bound. */
   void recordRestart(String namespaceId) {
     storeFence(namespaceId, getFence(namespaceId).toBuilder().setRestarted(true).build());
   }

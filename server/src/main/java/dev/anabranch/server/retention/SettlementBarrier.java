@@ -7,7 +7,6 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.retention.SettlementStatus;
 import dev.anabranch.protocol.retention.SettlementStatusRequest;
@@ -63,9 +62,7 @@ final class SettlementBarrier {
 
   /** Half of the tombstone retention is a margin for the clock that measured {@code timeMillis}. */
   boolean hasPassed(String namespaceId, long timeMillis) {
-    // Format version 1 has neither suspensions nor GET_STATUS.
-    return store.getContext().getDirectory().getFormatVersion() < FormatVersions.VERSION_2
-        || timeMillis + retentionMillis / 2 <= getProgress(namespaceId).settledTimeMillis;
+    return timeMillis + retentionMillis / 2 <= getProgress(namespaceId).settledTimeMillis;
   }
 
   /** Completes with {@link #hasPassed}. Calls for one namespace must not overlap. */

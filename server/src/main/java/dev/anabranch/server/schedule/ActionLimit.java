@@ -4,7 +4,6 @@ import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_PO
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
 
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.ScheduleDefinition;
 import dev.anabranch.protocol.job.ScheduleProgress;
 import dev.anabranch.protocol.job.ScheduledAction;
@@ -34,7 +33,6 @@ record ActionLimit(ScheduleDefinition.Builder definition, ScheduleProgress.Build
   void recordTakeover(Decision decision) {
     if (isLimited()
         && hasRemainingAction()
-        && decision.getContext().formatVersion() >= FormatVersions.VERSION_3
         && progress.getFailoverVersion() != decision.getFailoverVersion()) {
       List<ScheduledAction> unreserved =
           progress.getBufferedActionsList().stream()

@@ -6,14 +6,12 @@ import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.job.ServerCalls;
-import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
@@ -38,7 +36,6 @@ final class CloseConfirmations {
           Empty.parser(),
           BoolValue.parser());
 
-  private final NamespaceDirectory directory;
   private final WorkflowRouter router;
   private final ServerCalls calls;
 
@@ -46,10 +43,8 @@ final class CloseConfirmations {
   private final boolean isEnabled;
 
   /** Registers the handler at this node's partition leaders. */
-  CloseConfirmations(
-      NamespaceDirectory directory, WorkflowApi workflowApi, ServerCalls calls, boolean isEnabled) {
+  CloseConfirmations(WorkflowApi workflowApi, ServerCalls calls, boolean isEnabled) {
     this.isEnabled = isEnabled;
-    this.directory = directory;
     this.router = workflowApi.getRouter();
     this.calls = calls;
     workflowApi
@@ -64,8 +59,7 @@ final class CloseConfirmations {
 
   /** Completes with false if a step must check {@code closed} again before it relies on it. */
   CompletableFuture<Boolean> checkClose(String namespaceId, ClosedWorkflow closed) {
-    // A node of an earlier release does not have the method.
-    if (!isEnabled || directory.getFormatVersion() < FormatVersions.VERSION_3) {
+    if (!isEnabled) {
       return CompletableFuture.completedFuture(true);
     }
     WorkflowKey key = new WorkflowKey(namespaceId, closed.execution().getWorkflowId());

@@ -84,13 +84,13 @@ public final class ScheduleCalls {
     this.router = workflowApi.getRouter();
     this.calls = calls;
     this.clock = clock;
-    this.confirmations = new CloseConfirmations(directory, workflowApi, calls, confirmsCloses);
+    this.confirmations = new CloseConfirmations(workflowApi, calls, confirmsCloses);
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
     endpoint.register(CREATE, ScheduleHandlers::createSchedule);
     endpoint.register(UPDATE, ScheduleHandlers::updateSchedule);
     endpoint.register(PATCH, ScheduleHandlers::patchSchedule);
     endpoint.register(DELETE, ScheduleHandlers::deleteSchedule);
-    endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock, directory)::describeSchedule);
+    endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock)::describeSchedule);
     endpoint.register(LIST_TIMES, ScheduleHandlers::listMatchingTimes);
     endpoint.registerScheduleCheck(ScheduledRunCheck::readMode);
   }

@@ -86,12 +86,10 @@ public final class ScheduleEdits {
     if (!edit.hasDelete()) {
       JobRuns.checkSize(decision);
     }
-    if (JobInputs.isSupported(decision)) {
-      boolean isUnused =
-          !requestId.isEmpty() && !update.hasInput(InputIds.forScheduleEdit(requestId));
-      String inputId = InputIds.forScheduleEdit(isUnused ? requestId : decision.generateUuid());
-      JobInputs.appendInput(decision, inputId, EDIT_FIELD, edit.build().toByteString());
-    }
+    boolean isUnused =
+        !requestId.isEmpty() && !update.hasInput(InputIds.forScheduleEdit(requestId));
+    String inputId = InputIds.forScheduleEdit(isUnused ? requestId : decision.generateUuid());
+    JobInputs.appendInput(decision, inputId, EDIT_FIELD, edit.build().toByteString());
   }
 
   /** Returns false if later edits have superseded all of this one. */

@@ -11,7 +11,6 @@ import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.ServerCalls;
-import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.errordetails.v1.WorkflowExecutionAlreadyStartedFailure;
@@ -31,7 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The schedule calls at the leader of the schedule's partition. Requests arrive validated. */
-record ScheduleHandlers(ServerCalls calls, NodeClock clock, NamespaceDirectory directory) {
+record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
   static CompletableFuture<CreateScheduleResponse> createSchedule(
       LeaderCall call, CreateScheduleRequest request) {
     return call.updateWorkflow(
@@ -49,9 +48,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock, NamespaceDirectory d
           }
           return CreateScheduleResponse.newBuilder()
               .setConflictToken(
-                  ScheduleViews.getConflictToken(
-                      ScheduleEditor.loadSchedule(decision.getRun()),
-                      decision.getContext().formatVersion()))
+                  ScheduleViews.getConflictToken(ScheduleEditor.loadSchedule(decision.getRun())))
               .build();
         });
   }
@@ -64,11 +61,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock, NamespaceDirectory d
           ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
           if (!isRetriedEdit(update, schedule, request.getRequestId())) {
             if (!request.getConflictToken().isEmpty()
-                && !request
-                    .getConflictToken()
-                    .equals(
-                        ScheduleViews.getConflictToken(
-                            schedule, update.getDecision().getContext().formatVersion()))) {
+                && !request.getConflictToken().equals(ScheduleViews.getConflictToken(schedule))) {
               throw new ApiException(
                   Code.FAILED_PRECONDITION,
                   "The schedule has changed since the conflict token was read.");
@@ -123,7 +116,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock, NamespaceDirectory d
                         closed -> {
                           closed.ifPresent(run -> ScheduleActions.recordClose(schedule, run));
                           return ScheduleViews.describeSchedule(
-                              schedule, clock.getWallClockMillis(), directory.getFormatVersion());
+                              schedule, clock.getWallClockMillis());
                         },
                         call.getPartition().getSession().getLoop()));
   }

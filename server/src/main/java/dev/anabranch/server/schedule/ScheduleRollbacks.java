@@ -8,15 +8,12 @@ import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_PO
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.Orphans;
-import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.job.ScheduleProgress;
 import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ChildOrphaned;
-import dev.anabranch.protocol.transition.ScheduleActionStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import dev.anabranch.server.job.JobInputs;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
@@ -150,9 +147,6 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
 
   /** Records that the starting actions will start. */
   void recordInitiations(OrphanStates orphans) {
-    if (!Suspensions.isSupported(decision)) {
-      return;
-    }
     for (ScheduledAction.Builder action : schedule.getProgress().getStartingActionsBuilderList()) {
       String requestId = schedule.getStartRequestId(action.build());
       ChildOrphaned orphan = Orphans.findOrphan(decision.getState(), requestId);
@@ -173,19 +167,8 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
   private void recordInitiation(ScheduledAction plannedAction, String requestId) {
     ScheduledAction action =
         plannedAction.toBuilder()
-            .setHasEditInput(
-                !plannedAction.getManualRequestId().isEmpty() && JobInputs.isSupported(decision))
+            .setHasEditInput(!plannedAction.getManualRequestId().isEmpty())
             .build();
-    if (action.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
-        && !JobInputs.isSupported(decision)) {
-      ScheduleActionStarted.Builder start =
-          ScheduleActionStarted.newBuilder()
-              .setWorkflowId(getWorkflowId(action))
-              .setRequestId(requestId)
-              .setScheduledAction(action.toByteString());
-      decision.appendRecord(TransitionRecord.newBuilder().setScheduleActionStarted(start));
-      return;
-    }
     HistoryEvent.Builder event =
         decision.createEvent(EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED);
     event

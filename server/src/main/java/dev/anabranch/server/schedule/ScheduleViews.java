@@ -1,11 +1,9 @@
 package dev.anabranch.server.schedule;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fingerprints;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.ScheduleDefinition;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.ScheduleInfo;
@@ -24,14 +22,10 @@ final class ScheduleViews {
   private ScheduleViews() {}
 
   /**
-   * Two branches, and two schedules with one ID, can reach the same revision by different edits. An
-   * earlier release accepts only the revision.
+   * Two branches, and two schedules with one ID, can reach the same revision by different edits.
    */
-  static ByteString getConflictToken(ScheduleEditor schedule, int formatVersion) {
+  static ByteString getConflictToken(ScheduleEditor schedule) {
     ScheduleDefinition.Builder definition = schedule.getDefinition();
-    if (formatVersion < FormatVersions.VERSION_3) {
-      return ByteString.copyFrom(Longs.toByteArray(definition.getRevision()));
-    }
     return ByteString.copyFrom(
         Fingerprints.createHasher()
             .putLong(definition.getRevision())
@@ -42,8 +36,7 @@ final class ScheduleViews {
             .asBytes());
   }
 
-  static DescribeScheduleResponse describeSchedule(
-      ScheduleEditor schedule, long nowMillis, int formatVersion) {
+  static DescribeScheduleResponse describeSchedule(ScheduleEditor schedule, long nowMillis) {
     ScheduleDefinition definition = schedule.getDefinition().build();
     ScheduleInfo.Builder info =
         schedule.getProgress().getInfo().toBuilder()
@@ -53,7 +46,7 @@ final class ScheduleViews {
         DescribeScheduleResponse.newBuilder()
             .setSchedule(definition.getSchedule())
             .setInfo(info)
-            .setConflictToken(getConflictToken(schedule, formatVersion));
+            .setConflictToken(getConflictToken(schedule));
     if (definition.getMemo().getFieldsCount() > 0) {
       response.setMemo(definition.getMemo());
     }

@@ -66,11 +66,7 @@ public enum PartitionTable {
   RESTART(0x26),
   /** (namespace ID, page index): a compressed page of a snapshot that has not been applied. */
   SNAPSHOT_PAGE(0x27),
-  /**
-   * At most one empty row: the partition was restored or empty, and its site has not registered
-   * since.
-   */
-  RESTORED(0x28),
+  // 0x28 is reserved: data of format versions 1 to 3 can have an empty row with that key.
   /** Tasks that wait for a poller. The matching package defines the keys. */
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */

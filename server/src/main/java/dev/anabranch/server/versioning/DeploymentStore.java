@@ -35,8 +35,6 @@ record DeploymentStore(NamespaceDirectory directory, DirectoryClient client) {
       NamespaceRecord namespace,
       WorkerDeploymentCommand.Builder command,
       Supplier<Duration> remainingTime) {
-    // A leader of format version 1 would report success for a command that it does not know.
-    VersionIds.requireFormatVersion(directory.getFormatVersion());
     WorkerDeploymentCommand builtCommand = command.setNamespaceId(namespace.getId()).build();
     if (builtCommand.getSerializedSize() > MAX_COMMAND_BYTES) {
       throw Errors.createInvalidArgument(

@@ -7,7 +7,6 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.versioning.VersionIds;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.versioning.QueueRegistration;
 import dev.anabranch.protocol.versioning.QueueRouting;
@@ -73,8 +72,7 @@ final class VersionLifecycle implements PollRegistrar {
       WorkerDeploymentVersionInfo version,
       QueueKey queue) {
     QueueKey activityQueue = new QueueKey(namespace.getId(), queue.name(), true, queue.versionId());
-    return store.directory().getFormatVersion() >= FormatVersions.VERSION_3
-        && !listQueues(namespace, version).contains(activityQueue)
+    return !listQueues(namespace, version).contains(activityQueue)
         && namespace
             .getSettings()
             .getTaskRouting()

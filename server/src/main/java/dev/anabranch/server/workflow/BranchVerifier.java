@@ -9,7 +9,6 @@ import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.frontend.VerifyBranchRequest;
 import dev.anabranch.protocol.frontend.VerifyBranchResponse;
@@ -18,7 +17,6 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.ConfirmationWait;
-import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.ActivityType;
@@ -144,15 +142,8 @@ final class BranchVerifier {
             session.getLoop());
   }
 
-  /**
-   * A site of format version 1 activates without a fence, so it must have the transition itself.
-   */
-  private boolean isConfirmed(LeaderCall call, TransitionId id) {
-    Confirmations confirmations = call.getPartition().getConfirmations();
-    String namespaceId = call.getKey().namespaceId();
-    return confirmations.isConfirmed(namespaceId, id)
-        && (directory.getFormatVersion() >= FormatVersions.VERSION_2
-            || confirmations.isStoredAtAllSites(namespaceId, id));
+  private static boolean isConfirmed(LeaderCall call, TransitionId id) {
+    return call.getPartition().getConfirmations().isConfirmed(call.getKey().namespaceId(), id);
   }
 
   private static ApiException createUnconfirmedError(WorkflowKey key) {

@@ -252,8 +252,7 @@ final class PendingQuery {
     boolean hasHistory =
         !isSticky
             || QueryTasks.ignoresRefusals(poller)
-            || !confirmations.isStoredAtAllSites(key.namespaceId(), lastId)
-            || cachePolicy.requiresFullHistory(update);
+            || !confirmations.isStoredAtAllSites(key.namespaceId(), lastId);
     QueryToken token = QueryTokens.createToken(key, id, taskRun, hasHistory);
     return update
         .getCommit()

@@ -343,11 +343,10 @@ final class TaskStarter {
     boolean isSticky = task.stickyQueue().equals(poller.getQueue().getName());
     CompletableFuture<StartedTask> evictionTask =
         isSticky ? null : cachePolicy.findEvictionTask(poller, update, decision.getRun());
-    boolean omitsHistory = isSticky && !cachePolicy.requiresFullHistory(update);
     return evictionTask != null
         ? evictionTask
         : wrapWorkflowTask(
-            claimId, startWorkflowTask(update, poller.getIdentity(), claimId, omitsHistory));
+            claimId, startWorkflowTask(update, poller.getIdentity(), claimId, isSticky));
   }
 
   static CompletableFuture<StartedTask> wrapWorkflowTask(

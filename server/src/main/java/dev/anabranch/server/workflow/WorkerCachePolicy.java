@@ -2,7 +2,6 @@ package dev.anabranch.server.workflow;
 
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.namespace.FailoverKind;
@@ -78,30 +77,11 @@ final class WorkerCachePolicy {
     long taskVersion = token.getStartTransitionId().getFailoverVersion();
     return token.getHasPartialHistory()
         && taskVersion != decision.getFailoverVersion()
-        && (!isReachable(
-                listFailovers(decision),
-                taskVersion,
-                decision.getFailoverVersion(),
-                failover -> isGraceful(failover) || failover.getOnlySiteRestart())
-            || canBeForkedAtOldSite(decision));
-  }
-
-  /**
-   * Returns whether a task of the current run must carry its history, because a fetch could return
-   * a losing branch. A site that stores a transition of the current version has left that branch.
-   */
-  boolean requiresFullHistory(WorkflowTransaction update) {
-    return canBeForkedAtOldSite(update.getDecision()) && !update.isCurrentVersionAtAllSites();
-  }
-
-  /** A site of format version 1 returns its own winning branch, confirmed or not. */
-  private boolean canBeForkedAtOldSite(Decision decision) {
-    if (decision.getContext().formatVersion() >= FormatVersions.VERSION_2) {
-      return false;
-    }
-    List<FailoverRecord> failovers = listFailovers(decision);
-    return !isLossless(
-        failovers, getEarliestVersion(decision.getRun(), failovers), decision.getFailoverVersion());
+        && !isReachable(
+            listFailovers(decision),
+            taskVersion,
+            decision.getFailoverVersion(),
+            failover -> isGraceful(failover) || failover.getOnlySiteRestart());
   }
 
   private List<FailoverRecord> listFailovers(Decision decision) {

@@ -143,12 +143,11 @@ final class WorkflowTaskHandlers {
       return completedFuture(response.build());
     }
     TaskStarter starter = call.getTaskStarter();
-    boolean isSticky = !starter.getCachePolicy().requiresFullHistory(update);
     // A worker that is running a local activity has the run, and fetches nothing.
     var nextTask =
         request.getForceCreateNewWorkflowTask()
             ? starter.startHeartbeatTask(update, request.getIdentity(), call.getCallId())
-            : starter.startWorkflowTask(update, request.getIdentity(), call.getCallId(), isSticky);
+            : starter.startWorkflowTask(update, request.getIdentity(), call.getCallId(), true);
     return nextTask.thenApply(task -> addWorkflowTask(response, task));
   }
 

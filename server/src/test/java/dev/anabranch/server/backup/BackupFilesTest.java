@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.JsonFormat;
 import dev.anabranch.cluster.storage.FileDisk;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.SnapshotId;
 import dev.anabranch.protocol.backup.SnapshotInfo;
@@ -22,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BackupFilesTest {
   private static final BackupManifest MANIFEST =
       BackupManifest.newBuilder()
-          .setFormatVersion(FormatVersions.VERSION_2)
+          .setFormatVersion(2)
           .setBackupId("b1")
           .setSite("east")
           .setPartitionCount(1)

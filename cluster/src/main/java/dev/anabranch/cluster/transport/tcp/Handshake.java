@@ -33,7 +33,7 @@ final class Handshake {
   private static final List<TrafficClass> TRAFFIC_CLASSES = List.of(TrafficClass.values());
 
   private final TcpOptions options;
-  private volatile IntSupplier deploymentFormat = () -> FormatVersions.OLDEST_SUPPORTED;
+  private volatile IntSupplier deploymentFormat = () -> FormatVersions.OLDEST_PEER;
 
   /** The unauthenticated opening of a connection. {@code stripeIndex} only selects a loop. */
   record Preamble(TrafficClass trafficClass, int stripeIndex) {}
@@ -124,10 +124,12 @@ final class Handshake {
   void checkFormats(PeerHello hello) throws RefusedPeerException {
     NodeId peer = getSource(hello);
     FormatRange local = getLocalFormats(peer);
-    FormatRange remote =
-        hello.hasFormats()
-            ? hello.getFormats()
-            : createRange(FormatVersions.VERSION_1, FormatVersions.VERSION_1);
+    FormatRange remote = hello.getFormats();
+    if (remote.getMaxVersion() < FormatVersions.OLDEST_PEER) {
+      throw new RefusedPeerException(
+          "%s runs a release before 0.3.0, which cannot be a peer of %s; upgrade every site to 0.3.0 first, or stop all sites and upgrade them together"
+              .formatted(peer, options.localNode()));
+    }
     if (remote.getMaxVersion() < local.getMinVersion()
         || remote.getMinVersion() > local.getMaxVersion()) {
       String remedy =

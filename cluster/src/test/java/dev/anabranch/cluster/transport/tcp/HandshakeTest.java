@@ -20,20 +20,29 @@ final class HandshakeTest {
   private final Handshake handshake = createHandshake(LOCAL_NODE);
 
   @Test
-  void acceptsVersion1AtAnotherSiteUntilTheDeploymentUsesVersion2() {
-    PeerHello hello = createHello("west").clearFormats().build();
+  void acceptsVersion3AtAnotherSiteUntilTheDeploymentUsesVersion4() {
+    PeerHello hello = createHello("west", FormatVersions.VERSION_3);
     assertThatCode(() -> checkHello(hello)).doesNotThrowAnyException();
 
-    handshake.setDeploymentFormat(() -> FormatVersions.VERSION_2);
+    handshake.setDeploymentFormat(() -> FormatVersions.VERSION_4);
 
     assertThatThrownBy(() -> checkHello(hello))
-        .hasMessageContainingAll("version 1", "versions 2 to 3", "upgrade the older node");
+        .hasMessageContainingAll("versions 1 to 3", "version 4", "upgrade the older node");
   }
 
   @Test
-  void refusesVersion1InTheSameSite() {
-    assertThatThrownBy(() -> checkHello(createHello("east").clearFormats().build()))
-        .hasMessageContainingAll("version 1", "version 3", "stop all nodes of site east");
+  void refusesReleasesBeforeVersion3AndNamesBothUpgradePaths() {
+    for (PeerHello hello :
+        List.of(createHello("west").clearFormats().build(), createHello("west", 2))) {
+      assertThatThrownBy(() -> checkHello(hello))
+          .hasMessageContainingAll("release before 0.3.0", "to 0.3.0 first", "stop all sites");
+    }
+  }
+
+  @Test
+  void refusesVersion3InTheSameSite() {
+    assertThatThrownBy(() -> checkHello(createHello("east", FormatVersions.VERSION_3)))
+        .hasMessageContainingAll("versions 1 to 3", "version 4", "stop all nodes of site east");
   }
 
   @Test
@@ -49,6 +58,12 @@ final class HandshakeTest {
 
   private void checkHello(PeerHello hello) throws RefusedPeerException {
     handshake.checkHello(hello, new EmbeddedChannel());
+  }
+
+  private static PeerHello createHello(String sourceSite, int maxVersion) {
+    PeerHello.Builder hello = createHello(sourceSite);
+    hello.getFormatsBuilder().setMinVersion(1).setMaxVersion(maxVersion);
+    return hello.build();
   }
 
   private static PeerHello.Builder createHello(String sourceSite) {

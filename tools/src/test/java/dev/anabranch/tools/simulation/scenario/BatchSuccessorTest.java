@@ -36,8 +36,8 @@ final class BatchSuccessorTest {
       IntStream.range(0, 12).mapToObj(index -> "shipment-'\\" + index).toList();
 
   @Test
-  void repeatedPageSignalsEachWorkflowOnceAtFormatVersion2() {
-    Scenario scenario = startAtFormatVersion2();
+  void repeatedPageSignalsEachWorkflowOnceAtFormatVersion3() {
+    Scenario scenario = startAtFormatVersion3();
     ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("recalled"));
     StartBatchOperationRequest.Builder request = createRequest("ExecutionStatus = 'Running'");
     request.getSignalOperationBuilder().setSignal("recalled");
@@ -52,8 +52,8 @@ final class BatchSuccessorTest {
   }
 
   @Test
-  void repeatedPageResetsEachWorkflowOnceAtFormatVersion2() {
-    Scenario scenario = startAtFormatVersion2();
+  void repeatedPageResetsEachWorkflowOnceAtFormatVersion3() {
+    Scenario scenario = startAtFormatVersion3();
     ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("recalled"));
     scenario.runFor(Duration.ofSeconds(1));
     StartBatchOperationRequest.Builder request = createRequest("ExecutionStatus = 'Running'");
@@ -87,8 +87,8 @@ final class BatchSuccessorTest {
   }
 
   @Test
-  void batchSignalsAWorkflowThatContinuesBeforeItsPageAtFormatVersion2() {
-    Scenario scenario = startAtFormatVersion2();
+  void batchSignalsAWorkflowThatContinuesBeforeItsPageAtFormatVersion3() {
+    Scenario scenario = startAtFormatVersion3();
     ScenarioClient client = startWorkflows(scenario, new Step.Sleep(Duration.ofSeconds(4)));
     StartBatchOperationRequest.Builder request =
         createRequest("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(1);
@@ -192,9 +192,9 @@ final class BatchSuccessorTest {
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
   }
 
-  private static Scenario startAtFormatVersion2() {
+  private static Scenario startAtFormatVersion3() {
     return Scenario.start(
-        OPTIONS, new VirtualEnvironment(OPTIONS.seed()), FormatVersions.VERSION_2);
+        OPTIONS, new VirtualEnvironment(OPTIONS.seed()), FormatVersions.VERSION_3);
   }
 
   /** Starts workflows that continue as new after {@code firstStep}, and then stay open. */

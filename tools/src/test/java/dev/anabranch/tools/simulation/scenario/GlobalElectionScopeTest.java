@@ -32,7 +32,7 @@ class GlobalElectionScopeTest {
   void upgradeNeedsNoVoterOfARetiredSite(int nodeCount) {
     ScenarioOptions options = ScenarioOptions.DEFAULT.withNodesPerSite(nodeCount);
     Scenario scenario =
-        Scenario.start(options, new VirtualEnvironment(options.seed()), FormatVersions.VERSION_2);
+        Scenario.start(options, new VirtualEnvironment(options.seed()), FormatVersions.VERSION_3);
     ScenarioClient east = scenario.getSite("east").getClient();
     east.startWorkflow("shipment", new Step.AwaitSignal("arrived"));
     scenario.runFor(SETTLING_TIME);
@@ -52,19 +52,16 @@ class GlobalElectionScopeTest {
         .isEqualTo(FormatVersions.CURRENT);
   }
 
-  /**
-   * Without exclusion, which takes format version 3 and untrusted disks, a copy needs the option.
-   */
+  /** Without exclusion, which takes untrusted disks, a copy needs the option. */
   @ParameterizedTest
-  @CsvSource({"3, false, true", "3, false, false", "3, true, true", "2, false, true"})
+  @CsvSource({"false, true", "false, false", "true, true"})
   void namespaceThatARetiredVoterAcknowledgedSurvivesOneDiskCopy(
-      int formatVersion, boolean trustsDisks, boolean hasRestoredOption) {
+      boolean trustsDisks, boolean hasRestoredOption) {
     ScenarioOptions options =
         ScenarioOptions.DEFAULT
             .withNodesPerSite(1)
             .withConfigValue("membership.trust-restarted-disks", trustsDisks);
-    Scenario scenario =
-        Scenario.start(options, new VirtualEnvironment(options.seed()), formatVersion);
+    Scenario scenario = Scenario.start(options);
     SimulatedSite east = scenario.getSite("east");
     SimulatedSite central = scenario.getSite("central");
     SimulatedSite west = scenario.getSite("west");

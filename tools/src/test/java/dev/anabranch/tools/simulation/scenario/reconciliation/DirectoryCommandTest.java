@@ -233,7 +233,7 @@ class DirectoryCommandTest extends ThreeSiteFixture {
         .getNetwork()
         .dropMatchingFrames(
             Route.matchBothWays(activeSite.getName(), followerSite.getName()),
-            frame -> frame.substring(1).startsWith(UpgradeRecoveryTest.FENCE_METHOD_ID));
+            frame -> frame.substring(1).startsWith(MethodIds.FENCE_METHOD_ID));
     followerSite.cutPower();
     followerSite.startNodes();
     scenario.runFor(SETTLING_TIME);

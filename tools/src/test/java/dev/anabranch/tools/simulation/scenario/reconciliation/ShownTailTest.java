@@ -103,7 +103,7 @@ class ShownTailTest extends ThreeSiteFixture {
 
   private void verifyAbortWithSilentTarget(Duration silenceDelay) {
     String first = scheduleEndOfCatchUp();
-    ByteString statusMethodId = UpgradeRecoveryTest.encodeMethodId("replication.status");
+    ByteString statusMethodId = MethodIds.encodeMethodId("replication.status");
     long silenceStartNanos = scenario.getScheduler().getNowNanos() + silenceDelay.toNanos();
     scenario
         .getNetwork()
