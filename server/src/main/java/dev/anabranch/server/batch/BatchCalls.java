@@ -1,13 +1,14 @@
 package dev.anabranch.server.batch;
 
 import com.google.protobuf.Message;
+import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
-import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobLister;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
@@ -21,13 +22,11 @@ import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.ListBatchOperationsRequest;
 import io.temporal.api.workflowservice.v1.ListBatchOperationsResponse;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StopBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.StopBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Validates Temporal's batch calls, and routes them to the partition of the operation's job. */
@@ -46,13 +45,15 @@ public final class BatchCalls {
 
   private final WorkflowRouter router;
   private final ServerCalls calls;
-  private final EffectConfirmations confirmations;
+  private final ChainLister lister;
+  private final TargetInspector inspector;
 
   /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
-  public BatchCalls(WorkflowApi workflowApi, ServerCalls calls) {
+  public BatchCalls(WorkflowApi workflowApi, ServerCalls calls, ChainLister lister) {
     this.router = workflowApi.getRouter();
     this.calls = calls;
-    this.confirmations = new EffectConfirmations(workflowApi, calls);
+    this.lister = lister;
+    this.inspector = new TargetInspector(workflowApi, calls);
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
     endpoint.register(START, this::createJob);
     endpoint.register(
@@ -67,8 +68,8 @@ public final class BatchCalls {
                 .thenApply(BatchJobs::describeBatch));
   }
 
-  public JobStep createStep(ChainLister lister) {
-    return new BatchStep(calls, lister, confirmations);
+  public JobStep createStep(NodeRuntime runtime) {
+    return new BatchStep(calls, lister, inspector, runtime);
   }
 
   public void registerCalls(ApiDispatcher api) {
@@ -91,7 +92,7 @@ public final class BatchCalls {
 
   private CompletableFuture<StartBatchOperationResponse> startBatch(
       StartBatchOperationRequest request, CallContext context) {
-    BatchTargets targets = new BatchTargets(calls, request);
+    BatchTargets targets = new BatchTargets(calls, lister, inspector, request);
     if (request.getVisibilityQuery().isEmpty()
         == BatchTargets.listExplicitRuns(request).isEmpty()) {
       throw Errors.createInvalidArgument("Set exactly one of VisibilityQuery and Executions.");
@@ -113,7 +114,7 @@ public final class BatchCalls {
   /** The cutoff is stored with the start, because the first step can run at any later time. */
   private CompletableFuture<StartBatchOperationResponse> createJob(
       LeaderCall call, StartBatchOperationRequest request) {
-    return new BatchTargets(calls, request)
+    return new BatchTargets(calls, lister, inspector, request)
         .readNewestStartTimeMillis()
         .thenComposeAsync(
             newestMillis ->
@@ -125,25 +126,15 @@ public final class BatchCalls {
 
   private CompletableFuture<ListBatchOperationsResponse> listBatches(
       ListBatchOperationsRequest request) {
-    return calls
-        .callMethod(
-            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
-            ListWorkflowExecutionsRequest.newBuilder()
-                .setNamespace(request.getNamespace())
-                .setQuery(JobType.BATCH.createQuery("ExecutionStatus IN ('Running', 'Completed')"))
-                .setPageSize(request.getPageSize())
-                .setNextPageToken(request.getNextPageToken())
-                .build())
+    String query = JobType.BATCH.createQuery("ExecutionStatus IN ('Running', 'Completed')");
+    return new JobLister(calls, lister)
+        .listJobs(request.getNamespace(), query, request.getPageSize(), request.getNextPageToken())
         .thenApply(
             page ->
                 ListBatchOperationsResponse.newBuilder()
                     .addAllOperationInfo(
-                        page.getExecutionsList().stream()
-                            .map(run -> Job.findInMemo(run.getMemo()))
-                            .filter(Objects::nonNull)
-                            .map(BatchJobs::summarizeBatch)
-                            .toList())
-                    .setNextPageToken(page.getNextPageToken())
+                        page.jobs().stream().map(BatchJobs::summarizeBatch).toList())
+                    .setNextPageToken(page.nextPageToken())
                     .build());
   }
 

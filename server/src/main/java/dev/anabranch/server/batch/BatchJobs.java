@@ -3,13 +3,10 @@ package dev.anabranch.server.batch;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_FAILED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_RUNNING;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hasher;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
-import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
@@ -60,11 +57,12 @@ public final class BatchJobs {
           "Batch operation %s has already run. Use another job ID to run it again."
               .formatted(request.getJobId()));
     }
+
     saveBatch(
         decision,
         JobDefinition.newBuilder()
             .setBatch(request)
-            .setCreationRequestId(deriveCreationId(decision, request))
+            .setCreationRequestId(decision.generateUuid())
             .setDerivesIdsFromWorkflow(true)
             .build(),
         BatchProgress.newBuilder()
@@ -72,35 +70,9 @@ public final class BatchJobs {
             .setStartTimeMillis(decision.getTimeMillis())
             .setMaxStartTimeMillis(Math.max(decision.getTimeMillis(), newestStartTimeMillis))
             .build(),
-        0);
+        decision.getTimeMillis());
     JobRuns.checkSize(decision);
     return StartBatchOperationResponse.getDefaultInstance();
-  }
-
-  /**
-   * Returns an ID that is equal at two sites that each accept {@code request} as the next use of
-   * its job ID. It differs from that of every earlier use, because it includes the previous run,
-   * whose tombstone is never reclaimed.
-   */
-  private static String deriveCreationId(Decision decision, StartBatchOperationRequest request) {
-    Hasher hasher = Fingerprints.createHasher();
-    Fingerprints.putString(hasher, request.getJobId());
-    Fingerprints.putString(
-        hasher,
-        decision.hasRun() ? decision.getRun().getRunId() : decision.getState().getDeletedRunId());
-    hasher.putBytes(hashOperation(request).asBytes());
-    return hasher.hash().toString();
-  }
-
-  /** Returns a hash of the operation, without the fields that differ between attempts. */
-  @SuppressWarnings("deprecation") // Old CLIs send reset_type instead of the options.
-  private static HashCode hashOperation(StartBatchOperationRequest request) {
-    Hasher hasher = Fingerprints.createHasher().putInt(request.getOperationCase().getNumber());
-    Fingerprints.putString(hasher, request.getSignalOperation().getSignal());
-    return Fingerprints.putPayloads(hasher, request.getSignalOperation().getInput())
-        .putInt(request.getResetOperation().getResetTypeValue())
-        .putBytes(request.getResetOperation().getOptions().toByteArray())
-        .hash();
   }
 
   /** Stops the batch operation after its current page. Throws {@code NOT_FOUND} if it has ended. */
@@ -135,13 +107,13 @@ public final class BatchJobs {
     saveBatch(decision, job.definition(), stopped, 0);
   }
 
-  /** Stores the job with its next step after {@code delayMillis}, or closes it if it has ended. */
+  /** Stores the job with its next step at {@code wakeTimeMillis}, or closes it if it has ended. */
   static void saveBatch(
-      Decision decision, JobDefinition definition, BatchProgress batch, long delayMillis) {
+      Decision decision, JobDefinition definition, BatchProgress batch, long wakeTimeMillis) {
     boolean isRunning = batch.getState() == BATCH_OPERATION_STATE_RUNNING;
     JobProgress.Builder progress = JobProgress.newBuilder().setBatch(batch);
     if (isRunning) {
-      progress.setWakeTimeMillis(decision.getTimeMillis() + delayMillis);
+      progress.setWakeTimeMillis(wakeTimeMillis);
     } else {
       progress.getBatchBuilder().setCloseTimeMillis(decision.getTimeMillis());
     }

@@ -3,31 +3,39 @@ package dev.anabranch.server.batch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import dev.anabranch.engine.state.Errors;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.BatchTarget;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.job.TargetStatus;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.visibility.ChainLister;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsResponse;
-import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The runs that a batch operation applies to: those of its query, or those that it lists. */
-record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
+/**
+ * The runs that a batch operation applies to: those of its query, or those that it lists.
+ *
+ * <p>A page that is read in an open lag window lacks the workflows whose start is stranded. The
+ * first pass over the query therefore omits all of those, and a second pass selects only them, once
+ * the window has closed.
+ */
+record BatchTargets(
+    ServerCalls calls,
+    ChainLister lister,
+    TargetInspector inspector,
+    StartBatchOperationRequest batch) {
   @SuppressWarnings("deprecation") // Current CLIs still send the field executions.
   static List<WorkflowExecution> listExplicitRuns(StartBatchOperationRequest batch) {
     return Stream.concat(
@@ -68,167 +76,103 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
                     .reduce(0L, Math::max));
   }
 
-  /**
-   * Returns {@code target} with a run ID. Fails with {@code NOT_FOUND} if the request names only
-   * its workflow ID, and the current chain of that ID started after {@code cutoffMillis}.
-   */
-  CompletableFuture<BatchTarget> resolveTarget(BatchTarget target, long cutoffMillis) {
-    if (batch.hasResetOperation() && !batch.getVisibilityQuery().isEmpty()) {
-      return checkNotReplaced(target, cutoffMillis).thenApply(_ -> target);
-    }
-    if (!target.getExecution().getRunId().isEmpty()) {
-      return completedFuture(target);
-    }
-    return calls
-        .describeRun(batch.getNamespace(), target.getExecution())
-        .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo)
-        .thenCompose(
-            run ->
-                isLaterChain(run, cutoffMillis)
-                    .thenApply(
-                        isLater -> {
-                          if (isLater) {
-                            throw Errors.createNotFound("The workflow started after the batch.");
-                          }
-                          return createTarget(run);
-                        }));
-  }
-
-  /**
-   * Fails with {@code NOT_FOUND} if {@code target} has closed since {@code cutoffMillis} and
-   * another run is open. The query did not select that one, and a reset would terminate it. A
-   * target that was open at its selection stands for its chain, so only another chain replaces it.
-   */
-  private CompletableFuture<?> checkNotReplaced(BatchTarget target, long cutoffMillis) {
-    WorkflowExecution run = target.getExecution();
-    CompletableFuture<Boolean> hasReplacement =
-        target.getIsOpen()
-            ? hasOpenRun(run, current -> !current.getFirstRunId().equals(target.getFirstRunId()))
-            : calls
-                .describeRun(batch.getNamespace(), run)
-                .thenCompose(
-                    selected ->
-                        Times.toMillis(selected.getWorkflowExecutionInfo().getCloseTime())
-                                <= cutoffMillis
-                            ? completedFuture(false)
-                            : hasOpenRun(run, current -> !current.getExecution().equals(run)));
-    return hasReplacement.thenAccept(
-        isReplaced -> {
-          if (isReplaced) {
-            throw Errors.createNotFound("The open run of the workflow does not match the query.");
-          }
-        });
-  }
-
-  private CompletableFuture<Boolean> hasOpenRun(
-      WorkflowExecution run, Predicate<WorkflowExecutionInfo> condition) {
-    return calls
-        .describeRun(batch.getNamespace(), run.toBuilder().clearRunId().build())
-        .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo)
-        .thenApply(current -> !current.hasCloseTime() && condition.test(current))
-        .exceptionally(
-            failure -> {
-              ServerCalls.requirePermanentFailure(failure);
-              return false;
-            });
-  }
-
-  private CompletableFuture<Boolean> isLaterChain(WorkflowExecutionInfo run, long cutoffMillis) {
-    boolean isLaterRun = Times.toMillis(run.getStartTime()) > cutoffMillis;
-    if (!isLaterRun || run.getFirstRunId().equals(run.getExecution().getRunId())) {
-      return completedFuture(isLaterRun);
-    }
-    return calls
-        .describeRun(
-            batch.getNamespace(),
-            Runs.toExecution(run.getExecution().getWorkflowId(), run.getFirstRunId()))
-        .thenApply(
-            first -> Times.toMillis(first.getWorkflowExecutionInfo().getStartTime()) > cutoffMillis)
-        .exceptionally(
-            failure -> {
-              // Retention removes the first run of an old chain.
-              ServerCalls.requirePermanentFailure(failure);
-              return false;
-            });
-  }
-
-  /**
-   * Returns the ID of the last run of the workflow of {@code run} that had started at {@code
-   * cutoffMillis}, or the ID of {@code run} if that one has been deleted.
-   */
-  CompletableFuture<String> readRunIdAtCutoff(WorkflowExecution run, long cutoffMillis) {
-    String escapedId = run.getWorkflowId().replace("\\", "\\\\").replace("'", "\\'");
-    String query =
-        "WorkflowId = '%s' AND StartTime < '%s' ORDER BY StartTime DESC"
-            .formatted(escapedId, Instant.ofEpochMilli(cutoffMillis + 1));
-    return calls
-        .callMethod(
-            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
-            ListWorkflowExecutionsRequest.newBuilder()
-                .setNamespace(batch.getNamespace())
-                .setQuery(query)
-                .setPageSize(1)
-                .build())
-        .thenApply(
-            list ->
-                list.getExecutionsCount() == 0
-                    ? run.getRunId()
-                    : list.getExecutions(0).getExecution().getRunId());
-  }
-
-  /**
-   * Returns the pending targets of {@code progress}, and the next ones up to {@code pageSize}. A
-   * query's page token is valid at every site.
-   */
-  CompletableFuture<Page> readPage(
-      ChainLister lister,
-      NamespaceRecord namespace,
-      boolean mayReorder,
-      BatchProgress progress,
-      int pageSize) {
-    List<BatchTarget> pending = progress.getPendingTargetsList();
-    int freeCount = pageSize - pending.size();
-    if (freeCount <= 0 || progress.getHasReadLastPage()) {
-      return completedFuture(
-          new Page(pending, progress.getPageToken(), progress.getHasReadLastPage()));
+  /** Returns {@code progress} with up to {@code pageSize} further pending targets. */
+  CompletableFuture<BatchProgress> addPage(BatchProgress progress, int pageSize) {
+    if (pageSize <= 0 || progress.getHasReadLastPage()) {
+      return completedFuture(progress);
     }
     if (batch.getVisibilityQuery().isEmpty()) {
-      List<WorkflowExecution> remaining =
-          listExplicitRuns(batch).stream()
-              .skip(progress.getCompletedCount() + progress.getFailedCount() + pending.size())
-              .toList();
-      Stream<BatchTarget> next =
-          remaining.stream()
-              .limit(freeCount)
-              .map(run -> BatchTarget.newBuilder().setExecution(run).build());
-      return completedFuture(
-          new Page(
-              Stream.concat(pending.stream(), next).toList(),
-              ByteString.EMPTY,
-              remaining.size() <= freeCount));
+      return completedFuture(addExplicitRuns(progress, pageSize));
     }
-    // The cutoff excludes the runs that the batch itself causes, by a reset or continue-as-new.
+    // The cutoff excludes the workflows that start while the batch runs.
     var selection =
         new ChainLister.Selection(
-            namespace, batch.getVisibilityQuery(), progress.getMaxStartTimeMillis(), mayReorder);
-    return calls
-        .runList(context -> lister.listPage(selection, freeCount, progress.getPageToken(), context))
-        .thenApply(
-            page -> {
-              Stream<BatchTarget> next =
-                  page.matches().stream().flatMap(this::selectRuns).map(BatchTargets::createTarget);
-              return new Page(
-                  Stream.concat(pending.stream(), next).toList(),
-                  page.nextPageToken(),
-                  page.nextPageToken().isEmpty());
+            batch.getNamespace(), batch.getVisibilityQuery(), progress.getMaxStartTimeMillis());
+    return lister
+        .listAwaitedVersions(selection, calls.createContext())
+        .thenCompose(
+            versions -> {
+              if (!progress.getIsRereading()) {
+                return addMatches(addAwaitedVersions(progress, versions), selection, pageSize);
+              }
+              return Collections.disjoint(versions, progress.getAwaitedVersionsList())
+                  ? addMatches(progress, selection, pageSize)
+                  : completedFuture(progress);
             });
+  }
+
+  private BatchProgress addExplicitRuns(BatchProgress progress, int pageSize) {
+    List<WorkflowExecution> runs = listExplicitRuns(batch);
+    long selectedCount =
+        progress.getCompletedCount()
+            + progress.getFailedCount()
+            + progress.getPendingTargetsCount();
+    BatchProgress.Builder next = progress.toBuilder();
+    runs.stream()
+        .skip(selectedCount)
+        .limit(pageSize)
+        .forEach(run -> next.addPendingTargetsBuilder().setExecution(run));
+    return next.setHasReadLastPage(selectedCount + pageSize >= runs.size()).build();
+  }
+
+  private static BatchProgress addAwaitedVersions(BatchProgress progress, List<Long> versions) {
+    BatchProgress.Builder next = progress.toBuilder();
+    if (progress.getAwaitedVersionsCount() == 0 && !versions.isEmpty()) {
+      next.setRereadPageToken(progress.getNextPageToken());
+    }
+    versions.stream()
+        .filter(version -> !progress.getAwaitedVersionsList().contains(version))
+        .forEach(next::addAwaitedVersions);
+    return next.build();
+  }
+
+  /** A page token is valid at every site. */
+  private CompletableFuture<BatchProgress> addMatches(
+      BatchProgress progress, ChainLister.Selection selection, int pageSize) {
+    return calls
+        .runList(
+            context -> lister.listPage(selection, pageSize, progress.getNextPageToken(), context))
+        .thenCompose(
+            page ->
+                Futures.collectAll(
+                        page.runs().stream().map(run -> selectRun(progress, run)).toList())
+                    .thenApply(
+                        targets ->
+                            advanceCursor(progress, page.nextPageToken())
+                                .addAllPendingTargets(
+                                    targets.stream().flatMap(Optional::stream).toList())
+                                .build()));
+  }
+
+  private static BatchProgress.Builder advanceCursor(
+      BatchProgress progress, ByteString nextPageToken) {
+    BatchProgress.Builder next = progress.toBuilder();
+    return nextPageToken.isEmpty()
+            && progress.getAwaitedVersionsCount() > 0
+            && !progress.getIsRereading()
+        ? next.setIsRereading(true).setNextPageToken(progress.getRereadPageToken())
+        : next.setHasReadLastPage(nextPageToken.isEmpty()).setNextPageToken(nextPageToken);
   }
 
   /** A deletion is for each matching run, and every other operation for the chain's open run. */
-  private Stream<WorkflowExecutionInfo> selectRuns(ChainLister.Match match) {
-    return batch.hasDeletionOperation()
-        ? Stream.concat(Stream.ofNullable(match.successor()), Stream.ofNullable(match.run()))
-        : Stream.of(Objects.requireNonNullElse(match.successor(), match.run()));
+  private CompletableFuture<Optional<BatchTarget>> selectRun(
+      BatchProgress progress, WorkflowExecutionInfo run) {
+    BatchTarget target = createTarget(run);
+    long changeMillis =
+        Times.toMillis(run.hasCloseTime() ? run.getCloseTime() : run.getStartTime());
+    CompletableFuture<TargetStatus> inspection =
+        changeMillis <= progress.getMaxStartTimeMillis() && progress.getAwaitedVersionsCount() == 0
+            ? completedFuture(TargetStatus.getDefaultInstance())
+            : inspector.inspectTarget(batch.getNamespace(), progress, target);
+    return inspection
+        .thenCombine(
+            new EarlierBatches(calls, batch.getNamespace(), progress).isProcessed(run),
+            (status, isProcessed) ->
+                !isProcessed
+                    && !status.getIsLaterChain()
+                    && (!status.getIsReplaced() || batch.hasDeletionOperation())
+                    && status.getHasStrandedStart() == progress.getIsRereading())
+        .thenApply(isSelected -> isSelected ? Optional.of(target) : Optional.empty());
   }
 
   private static BatchTarget createTarget(WorkflowExecutionInfo run) {
@@ -238,6 +182,4 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
         .setIsOpen(!run.hasCloseTime())
         .build();
   }
-
-  record Page(List<BatchTarget> targets, ByteString nextPageToken, boolean isLast) {}
 }

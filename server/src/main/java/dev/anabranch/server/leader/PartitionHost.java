@@ -15,7 +15,6 @@ import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.reconciliation.ReconciliationControl;
 import dev.anabranch.server.replication.PartitionReplication;
 import dev.anabranch.server.replication.ReplicationContext;
-import dev.anabranch.server.retention.ExpiryLimit;
 import dev.anabranch.server.retention.PartitionRetention;
 import java.io.IOException;
 import java.util.List;
@@ -36,8 +35,7 @@ public final class PartitionHost {
       ReplicationContext node,
       PartitionOptions options,
       Disk disk,
-      InputReinjector jobInputReinjector,
-      ExpiryLimit expiryLimit)
+      InputReinjector jobInputReinjector)
       throws IOException {
     directory = node.directory();
     var cacheDirectory =
@@ -50,7 +48,7 @@ public final class PartitionHost {
         node.router()
             .hostService(
                 GroupKind.PARTITION,
-                session -> PartitionLeader.open(session, context, node, expiryLimit, factories));
+                session -> PartitionLeader.open(session, context, node, factories));
     PartitionReplication.registerMethods(endpoint, PartitionLeader::getReplication);
     ReconciliationControl.registerMethods(endpoint, PartitionLeader::getReconciliation);
     PartitionRetention.registerMethods(endpoint, PartitionLeader::getRetention);

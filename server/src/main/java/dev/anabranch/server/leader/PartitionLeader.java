@@ -11,7 +11,6 @@ import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.reconciliation.PartitionReconciliation;
 import dev.anabranch.server.replication.PartitionReplication;
 import dev.anabranch.server.replication.ReplicationContext;
-import dev.anabranch.server.retention.ExpiryLimit;
 import dev.anabranch.server.retention.PartitionRetention;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.ArrayList;
@@ -41,8 +40,7 @@ public final class PartitionLeader implements GroupLeader {
       PartitionContext context,
       ReplicationContext node,
       PartitionReplication replication,
-      StoredState stored,
-      ExpiryLimit expiryLimit) {
+      StoredState stored) {
     this.replication = replication;
     store =
         new WorkflowStore(
@@ -57,15 +55,13 @@ public final class PartitionLeader implements GroupLeader {
             store,
             replication::getAcknowledgementState,
             node.router(),
-            node.topology().getPartitionCount(),
-            expiryLimit);
+            node.topology().getPartitionCount());
   }
 
   static CompletableFuture<PartitionLeader> open(
       LeaderSession session,
       PartitionContext context,
       ReplicationContext replicationContext,
-      ExpiryLimit expiryLimit,
       List<Function<Partition, ? extends GroupLeader>> serviceFactories) {
     CompletableFuture<StoredState> storedState =
         session.read(
@@ -78,8 +74,7 @@ public final class PartitionLeader implements GroupLeader {
         .thenCombine(
             storedState,
             (replication, stored) ->
-                new PartitionLeader(
-                        session, context, replicationContext, replication, stored, expiryLimit)
+                new PartitionLeader(session, context, replicationContext, replication, stored)
                     .start(serviceFactories));
   }
 

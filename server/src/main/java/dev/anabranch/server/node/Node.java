@@ -19,7 +19,6 @@ import dev.anabranch.server.backup.BackupApi;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.backup.SnapshotService;
 import dev.anabranch.server.batch.BatchCalls;
-import dev.anabranch.server.batch.BatchCutoffs;
 import dev.anabranch.server.batch.BatchJobs;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.console.ConsoleGateway;
@@ -132,7 +131,7 @@ public final class Node implements AutoCloseable {
         .registerCalls(workflowApi, api);
     OutboxModule.attachTo(
         partitionHost, runtime, topology, router, config.reconciliation().confirmMessages());
-    wireJobs(runtime.getClock(), config, partitionHost, new ChainLister(runtime, topology, router));
+    wireJobs(runtime, config, partitionHost);
     wireAdmin(runtime, config);
     wireBackup(runtime, config);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
@@ -140,7 +139,7 @@ public final class Node implements AutoCloseable {
 
   private PartitionHost createPartitionHost(NodeConfig config, NodeEnvironment environment)
       throws IOException {
-    var calls = new ServerCalls(api, environment.runtime().getClock(), failover.getDirectory());
+
     return new PartitionHost(
         createReplicationContext(environment.runtime(), config),
         createPartitionOptions(config, environment),
@@ -148,8 +147,7 @@ public final class Node implements AutoCloseable {
         (decision, input) ->
             InputIds.isBatchStop(input.getReceipt().getInputId())
                 ? BatchJobs.reinjectStop(decision, input)
-                : ScheduleEdits.reinjectEdit(decision, input),
-        new BatchCutoffs(calls)::readOldestCutoffMillis);
+                : ScheduleEdits.reinjectEdit(decision, input));
   }
 
   private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {
@@ -195,22 +193,29 @@ public final class Node implements AutoCloseable {
         .registerCalls(api);
   }
 
-  private void wireJobs(
-      NodeClock clock, NodeConfig config, PartitionHost partitionHost, ChainLister lister) {
+  private void wireJobs(NodeRuntime runtime, NodeConfig config, PartitionHost partitionHost) {
+    NodeClock clock = runtime.getClock();
     NamespaceDirectory directory = failover.getDirectory();
+    var lister =
+        new ChainLister(runtime, membership.getTopology(), membership.getRouter(), directory);
     ServerCalls calls = new ServerCalls(api, clock, directory);
     ScheduleCalls schedules =
         new ScheduleCalls(
-            directory, workflowApi, calls, clock, config.reconciliation().confirmMessages());
+            directory,
+            workflowApi,
+            calls,
+            lister,
+            clock,
+            config.reconciliation().confirmMessages());
     schedules.registerCalls(api);
-    BatchCalls batches = new BatchCalls(workflowApi, calls);
+    BatchCalls batches = new BatchCalls(workflowApi, calls, lister);
     batches.registerCalls(api);
     new StandaloneActivityCalls(workflowApi, calls).registerCalls(api);
     Function<JobType, JobStep> steps =
         type ->
             switch (type) {
               case SCHEDULE -> schedules.createStep();
-              case BATCH -> batches.createStep(lister);
+              case BATCH -> batches.createStep(runtime);
             };
     partitionHost.attachService(partition -> new JobRunner(partition, clock, steps));
   }

@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.protocol.history.HistorySegment;
+import dev.anabranch.protocol.replication.Watermark;
 import java.util.List;
 
 /** Tells which stranded transitions can still reach a partition. Called on its loop. */
@@ -16,6 +17,11 @@ public interface LagWindows {
 
   /** Returns the source version of each failover whose window is open in that sense. */
   List<Long> listAwaitedVersions(String namespaceId);
+
+  /**
+   * Returns how much of {@code version} the next version was activated with. The rest was stranded.
+   */
+  Watermark getWindowStart(String namespaceId, long version);
 
   /**
    * Returns whether one of {@code segments} reaches into such a window whose entries are still

@@ -44,6 +44,17 @@ final class PartitionLagWindows implements LagWindows {
   }
 
   @Override
+  public Watermark getWindowStart(String namespaceId, long version) {
+    List<Watermark> watermarks =
+        logs.listLogs(namespaceId).stream()
+            .filter(log -> log.getVersion() > version && log.getDescriptor().hasActivation())
+            .findFirst()
+            .map(log -> log.getDescriptor().getActivation().getWatermarksList())
+            .orElse(List.of());
+    return Watermarks.getOrStart(watermarks, version);
+  }
+
+  @Override
   public boolean hasPartialTail(String namespaceId, List<HistorySegment> segments) {
     OriginLog latest = logs.findLatestLog(namespaceId);
     if (latest == null) {

@@ -48,11 +48,10 @@ public final class PartitionRetention {
       WorkflowStore store,
       BiFunction<String, TransitionId, AcknowledgementState> settlements,
       GroupRouter router,
-      int partitionCount,
-      ExpiryLimit expiryLimit) {
+      int partitionCount) {
     this.store = store;
     this.session = store.getSession();
-    this.expiry = new RunExpiry(store, expiryLimit);
+    this.expiry = new RunExpiry(store);
     this.rollbackExpiry = new RollbackExpiry(store);
     this.settlementReporter = new SettlementReporter(store, settlements);
     this.barrier = new SettlementBarrier(store, router, partitionCount);

@@ -2,7 +2,6 @@ package dev.anabranch.server.retention;
 
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
-import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.ApiException;
@@ -10,14 +9,11 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +26,8 @@ final class RunExpiry implements RowSweep.RowHandler {
 
   private final WorkflowStore store;
   private final RowSweep sweep;
-  private final ExpiryLimit limit;
-  private final Map<String, Long> maxCloseMillisByNamespaceId = new HashMap<>();
 
-  RunExpiry(WorkflowStore store, ExpiryLimit limit) {
-    this.limit = limit;
+  RunExpiry(WorkflowStore store) {
     this.store = store;
     this.sweep = new RowSweep(store, PartitionTable.RETENTION, this);
   }
@@ -64,7 +57,11 @@ final class RunExpiry implements RowSweep.RowHandler {
 
   @Override
   public boolean isDue(String namespaceId, KeyParser fields) {
-    return hasExpired(namespaceId, fields.readLong())
+    NamespaceRecord namespace = store.getContext().getDirectory().findById(namespaceId);
+    long retentionMillis =
+        namespace == null ? 0 : Durations.toMillis(namespace.getSettings().getRetention());
+    return retentionMillis > 0
+        && fields.readLong() + retentionMillis <= store.getContext().getWallClockMillis()
         && store.getWriteLease().isWritable(namespaceId);
   }
 
@@ -73,51 +70,6 @@ final class RunExpiry implements RowSweep.RowHandler {
     long closeMillis = fields.readLong();
     WorkflowKey key = new WorkflowKey(namespaceId, fields.readString());
     String runId = fields.readString();
-    if (closeMillis <= maxCloseMillisByNamespaceId.getOrDefault(namespaceId, Long.MIN_VALUE)) {
-      return deleteRun(key, runId, closeMillis);
-    }
-    return refreshLimit(namespaceId)
-        .thenCompose(
-            maxCloseMillis ->
-                closeMillis <= maxCloseMillis && hasExpired(namespaceId, closeMillis)
-                    ? deleteRun(key, runId, closeMillis)
-                    : CompletableFuture.completedFuture(false));
-  }
-
-  /**
-   * Work that starts after the read needs only runs that close later. Half the retention allows for
-   * the offset of its clock.
-   */
-  private CompletableFuture<Long> refreshLimit(String namespaceId) {
-    long boundMillis =
-        store.getContext().getWallClockMillis() - getRetentionMillis(namespaceId) / 2;
-    var loop = store.getSession().getLoop();
-    return Futures.callOnLoop(loop, () -> limit.readMaxCloseMillis(namespaceId))
-        .handleAsync(
-            (limitMillis, failure) -> {
-              if (failure != null) {
-                Failures.reportFailure("the expiry limit of namespace " + namespaceId, failure);
-                return Long.MIN_VALUE;
-              }
-              long maxCloseMillis = Math.min(limitMillis, boundMillis);
-              maxCloseMillisByNamespaceId.put(namespaceId, maxCloseMillis);
-              return maxCloseMillis;
-            },
-            loop);
-  }
-
-  private boolean hasExpired(String namespaceId, long closeMillis) {
-    long retentionMillis = getRetentionMillis(namespaceId);
-    return retentionMillis > 0
-        && closeMillis + retentionMillis <= store.getContext().getWallClockMillis();
-  }
-
-  private long getRetentionMillis(String namespaceId) {
-    NamespaceRecord namespace = store.getContext().getDirectory().findById(namespaceId);
-    return namespace == null ? 0 : Durations.toMillis(namespace.getSettings().getRetention());
-  }
-
-  private CompletableFuture<Boolean> deleteRun(WorkflowKey key, String runId, long closeMillis) {
     // A branch switch can have reopened the run since its row was read.
     return store
         .getPacer()

@@ -9,7 +9,6 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.state.ReservedIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.WorkflowMessage;
@@ -137,9 +136,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
     if (mayReceiveCommand(state)) {
       return completedFuture(Outcome.POSTPONED);
     }
-    // The request IDs of a batch operation derive from the previous run of its job ID.
-    boolean isBatch = entry.getKey().workflowId().startsWith(ReservedIds.BATCH_PREFIX + ":");
-    if (state.hasRun() || entry.isRebuilding() || isBatch) {
+    if (state.hasRun() || entry.isRebuilding()) {
       return expireInputs(entry.getKey(), rowKey, Outcome.FINISHED);
     }
     if (!isIdle(entry)) {

@@ -13,15 +13,16 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobLister;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.visibility.ChainLister;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
 import dev.anabranch.server.workflow.WorkflowMethod;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.CountSchedulesRequest;
 import io.temporal.api.workflowservice.v1.CountSchedulesResponse;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
@@ -35,8 +36,6 @@ import io.temporal.api.workflowservice.v1.ListScheduleMatchingTimesRequest;
 import io.temporal.api.workflowservice.v1.ListScheduleMatchingTimesResponse;
 import io.temporal.api.workflowservice.v1.ListSchedulesRequest;
 import io.temporal.api.workflowservice.v1.ListSchedulesResponse;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.PatchScheduleResponse;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
@@ -70,6 +69,7 @@ public final class ScheduleCalls {
   private final NamespaceDirectory directory;
   private final WorkflowRouter router;
   private final ServerCalls calls;
+  private final JobLister lister;
   private final NodeClock clock;
   private final CloseConfirmations confirmations;
 
@@ -78,11 +78,13 @@ public final class ScheduleCalls {
       NamespaceDirectory directory,
       WorkflowApi workflowApi,
       ServerCalls calls,
+      ChainLister lister,
       NodeClock clock,
       boolean confirmsCloses) {
     this.directory = directory;
     this.router = workflowApi.getRouter();
     this.calls = calls;
+    this.lister = new JobLister(calls, lister);
     this.clock = clock;
     this.confirmations = new CloseConfirmations(workflowApi, calls, confirmsCloses);
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
@@ -169,27 +171,21 @@ public final class ScheduleCalls {
   }
 
   private CompletableFuture<ListSchedulesResponse> listSchedules(ListSchedulesRequest request) {
-    return calls
-        .callMethod(
-            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
-            ListWorkflowExecutionsRequest.newBuilder()
-                .setNamespace(request.getNamespace())
-                .setQuery(createQuery(request.getQuery()))
-                .setPageSize(request.getMaximumPageSize())
-                .setNextPageToken(request.getNextPageToken())
-                .build())
+    return lister
+        .listJobs(
+            request.getNamespace(),
+            createQuery(request.getQuery()),
+            request.getMaximumPageSize(),
+            request.getNextPageToken())
         .thenApply(this::createListResponse);
   }
 
-  private ListSchedulesResponse createListResponse(ListWorkflowExecutionsResponse page) {
+  private ListSchedulesResponse createListResponse(JobLister.Page page) {
     ListSchedulesResponse.Builder response =
-        ListSchedulesResponse.newBuilder().setNextPageToken(page.getNextPageToken());
-    for (WorkflowExecutionInfo run : page.getExecutionsList()) {
-      Job job = Job.findInMemo(run.getMemo());
-      if (job != null) {
-        response.addSchedules(
-            ScheduleViews.createListEntry(new ScheduleEditor(job), clock.getWallClockMillis()));
-      }
+        ListSchedulesResponse.newBuilder().setNextPageToken(page.nextPageToken());
+    for (Job job : page.jobs()) {
+      response.addSchedules(
+          ScheduleViews.createListEntry(new ScheduleEditor(job), clock.getWallClockMillis()));
     }
     return response.build();
   }

@@ -3,6 +3,7 @@ package dev.anabranch.server.visibility;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.versioning.VersionRouter;
+import dev.anabranch.protocol.visibility.SortOrder;
 import dev.anabranch.server.attribute.AttributeValues;
 import dev.anabranch.server.attribute.RunField;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
@@ -43,6 +44,16 @@ record IndexLayout(String namespaceId, String division) {
   static ByteString getCloseTimeKey(WorkflowExecutionInfo info) {
     return Objects.requireNonNullElse(RunField.CLOSE_TIME.findTerm(info), Terms.OPEN_CLOSE_TIME)
         .concat(getRunKey(info));
+  }
+
+  /**
+   * Returns what follows the attribute in the row by which a list in {@code order} sorts the run.
+   */
+  static ByteString getSortKey(WorkflowExecutionInfo info, SortOrder order) {
+    if (order.getByWorkflowId()) {
+      return Terms.encodeString(info.getExecution().getWorkflowId()).concat(getRunKey(info));
+    }
+    return order.getByCloseTime() ? getCloseTimeKey(info) : getRunKey(info);
   }
 
   ByteString getPrefix(String attribute) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.ListedRun;
 import dev.anabranch.protocol.visibility.ScanRequest;
@@ -36,6 +37,9 @@ final class IndexScan {
   private static final int FIRST_SLICE_ROW_COUNT = 24;
   private static final int SLICE_ROW_COUNT = 1_000;
 
+  /** No other index is in the order of workflow IDs, so a rare match can be far from the cursor. */
+  private static final int MAX_SLICE_COUNT_BY_WORKFLOW_ID = 4;
+
   /** So many bytes of a run, or comparisons of the filter, count as one more row of a slice. */
   private static final int BYTES_PER_ROW = 2 << 10;
 
@@ -47,9 +51,10 @@ final class IndexScan {
   private final int filterCost;
   private final List<Filter> conjuncts;
   private final SortOrder order;
+  private final RunField sortField;
   private final Predicate<ListedRun> visitor;
   private ByteString cursor;
-  private boolean probed;
+  private int sliceCount;
   private int remainingRowCount;
   private boolean stopped;
 
@@ -61,6 +66,8 @@ final class IndexScan {
     this.filterCost = Filters.countComparisons(filter) / COMPARISONS_PER_ROW;
     this.conjuncts = Filters.listConjuncts(filter);
     this.order = request.getOrder();
+    RunField timeField = order.getByCloseTime() ? RunField.CLOSE_TIME : RunField.START_TIME;
+    this.sortField = order.getByWorkflowId() ? RunField.WORKFLOW_ID : timeField;
     this.cursor = request.getCursor();
     this.visitor = visitor;
   }
@@ -72,10 +79,14 @@ final class IndexScan {
 
   /** Runs the next slice, and returns whether the scan has ended. */
   boolean runSlice(KeyValueReader reader) {
-    if (probed) {
+    if (order.getByWorkflowId() && sliceCount > MAX_SLICE_COUNT_BY_WORKFLOW_ID) {
+      var _ =
+          visitor.test(ListedRun.newBuilder().setSortKey(cursor).setIsScanPosition(true).build());
+      return true;
+    }
+    if (sliceCount++ > 0) {
       return scanInOrder(reader, SLICE_ROW_COUNT);
     }
-    probed = true;
     if (scanInOrder(reader, FIRST_SLICE_ROW_COUNT)) {
       return true;
     }
@@ -124,7 +135,7 @@ final class IndexScan {
     Comparator<ByteString> keyOrder = getKeyOrder(order);
     Stream<WorkflowExecutionInfo> runs =
         runKeys.stream().map(runKey -> findRun(reader, runKey)).filter(Objects::nonNull);
-    if (order.getByCloseTime()) {
+    if (sortField != RunField.START_TIME) {
       // The sort holds all runs, so a large memo is read again afterwards.
       runs =
           runs.map(
@@ -132,7 +143,7 @@ final class IndexScan {
                       info.getMemo().getSerializedSize() > BYTES_PER_ROW
                           ? info.toBuilder().clearMemo().build()
                           : info)
-              .sorted(Comparator.comparing(IndexLayout::getCloseTimeKey, keyOrder))
+              .sorted(Comparator.comparing(this::getSortKey, keyOrder))
               .map(info -> info.hasMemo() ? info : findRun(reader, IndexLayout.getRunKey(info)))
               .filter(Objects::nonNull);
     }
@@ -143,12 +154,12 @@ final class IndexScan {
 
   /** Reads up to {@code rowCount} rows after the cursor. Returns whether the scan has ended. */
   private boolean scanInOrder(KeyValueReader reader, int rowCount) {
-    RunField sortField = order.getByCloseTime() ? RunField.CLOSE_TIME : RunField.START_TIME;
+
     ByteString prefix =
         findOrderedEquality()
             .map(equality -> layout.getPrefix(equality.getAttribute()).concat(equality.getStart()))
             .orElse(layout.getPrefix(sortField.getAttributeName()));
-    TermRange bounds = getRemainingBounds(sortField);
+    TermRange bounds = getRemainingBounds();
     remainingRowCount = rowCount;
     if (Terms.ORDER.compare(bounds.getStart(), bounds.getEnd()) >= 0) {
       return true;
@@ -160,7 +171,7 @@ final class IndexScan {
           WorkflowExecutionInfo info =
               isRunRow
                   ? StoredRows.parseRow(WorkflowExecutionInfo.parser(), value)
-                  : findRun(reader, order.getByCloseTime() ? removeTerm(cursor) : cursor);
+                  : findRun(reader, sortField == RunField.START_TIME ? cursor : removeTerm(cursor));
           stopped = info != null && !visitRun(info);
           remainingRowCount -=
               1 + filterCost + (info == null ? 0 : info.getSerializedSize() / BYTES_PER_ROW);
@@ -177,7 +188,7 @@ final class IndexScan {
   }
 
   /** Returns the sort keys that are after the cursor and within the bounds on {@code sortField}. */
-  private TermRange getRemainingBounds(RunField sortField) {
+  private TermRange getRemainingBounds() {
     ByteString start = ByteString.EMPTY;
     ByteString end = Filters.END_OF_TERMS;
     if (!cursor.isEmpty() && order.getAscending()) {
@@ -200,7 +211,7 @@ final class IndexScan {
   /** Returns an equality whose postings are in the requested order. */
   private Optional<TermRange> findOrderedEquality() {
     return conjuncts.stream()
-        .filter(conjunct -> conjunct.hasRange() && !order.getByCloseTime())
+        .filter(conjunct -> conjunct.hasRange() && sortField == RunField.START_TIME)
         .map(Filter::getRange)
         .filter(range -> Filters.isEquality(range) && RunField.hasIndex(range.getAttribute()))
         .filter(range -> RunField.findByName(range.getAttribute()) != RunField.START_TIME)
@@ -217,12 +228,19 @@ final class IndexScan {
   }
 
   private boolean visitRun(WorkflowExecutionInfo info) {
-    return !Filters.matchesRun(filter, info)
+    return !isInOrder(info)
+        || !Filters.matchesRun(filter, info)
         || visitor.test(ListedRun.newBuilder().setSortKey(getSortKey(info)).setInfo(info).build());
   }
 
+  private boolean isInOrder(WorkflowExecutionInfo info) {
+    return order.getCutoffMillis() == 0
+        || Times.toMillis(info.getStartTime()) <= order.getCutoffMillis()
+        || (!info.hasCloseTime() && !info.getFirstRunId().equals(info.getExecution().getRunId()));
+  }
+
   private ByteString getSortKey(WorkflowExecutionInfo info) {
-    return order.getByCloseTime() ? IndexLayout.getCloseTimeKey(info) : IndexLayout.getRunKey(info);
+    return IndexLayout.getSortKey(info, order);
   }
 
   private @Nullable WorkflowExecutionInfo findRun(KeyValueReader reader, ByteString runKey) {

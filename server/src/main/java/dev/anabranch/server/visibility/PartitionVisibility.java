@@ -13,6 +13,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.versioning.UnusedVersionsRequest;
 import dev.anabranch.protocol.versioning.UnusedVersionsResponse;
+import dev.anabranch.protocol.visibility.AwaitedVersions;
 import dev.anabranch.protocol.visibility.RunCounts;
 import dev.anabranch.protocol.visibility.RunList;
 import dev.anabranch.protocol.visibility.ScanRequest;
@@ -64,7 +65,8 @@ final class PartitionVisibility implements GroupLeader {
               boolean isFull = byteCount[0] > request.getMaxBytes();
               list.addRuns(
                   isFull && request.getMaxBytes() > 0 ? run.toBuilder().clearInfo().build() : run);
-              list.setTruncated(list.getRunsCount() >= request.getLimit() || isFull);
+              list.setTruncated(
+                  list.getRunsCount() >= request.getLimit() || isFull || run.getIsScanPosition());
               return !list.getTruncated();
             });
     return runScan(scan, request).thenApply(_ -> list.build());
@@ -85,6 +87,25 @@ final class PartitionVisibility implements GroupLeader {
             });
     return runScan(scan, request)
         .thenApply(_ -> RunCounts.newBuilder().putAllCountsByStatus(counts).build());
+  }
+
+  /** Returns the versions that can have stranded a run that started up to the request's cutoff. */
+  CompletableFuture<AwaitedVersions> listAwaitedVersions(ScanRequest request) {
+    String namespaceId = request.getNamespaceId();
+    long cutoffMillis = request.getOrder().getCutoffMillis();
+    return lease
+        .awaitWritable(namespaceId)
+        .thenApply(
+            _ ->
+                lagWindows.listAwaitedVersions(namespaceId).stream()
+                    .filter(
+                        version ->
+                            lagWindows
+                                    .getWindowStart(namespaceId, version)
+                                    .getCompleteThroughMillis()
+                                <= cutoffMillis)
+                    .toList())
+        .thenApply(versions -> AwaitedVersions.newBuilder().addAllVersions(versions).build());
   }
 
   /** Returns no version unless this partition is active and awaits no stranded transitions. */

@@ -70,6 +70,7 @@ final class VisibilityClient {
         host.attachService(partition -> new PartitionVisibility(partition, runtime.getClock()));
     endpoint.register(LIST, PartitionVisibility::listRuns);
     endpoint.register(COUNT, PartitionVisibility::countRuns);
+    endpoint.register(ChainLister.LIST_AWAITED_VERSIONS, PartitionVisibility::listAwaitedVersions);
     endpoint.register(
         PinnedRunFinder.LIST_UNUSED_VERSIONS, PartitionVisibility::listUnusedVersions);
   }
@@ -96,7 +97,7 @@ final class VisibilityClient {
   }
 
   /** Returns the token of the page that starts after the sort key {@code cursor}. */
-  static ByteString createToken(SortOrder order, ByteString cursor) {
+  private static ByteString createToken(SortOrder order, ByteString cursor) {
     return ListPageToken.newBuilder()
         .setFormatVersion(TOKEN_FORMAT_VERSION)
         .setOrder(order)
@@ -151,7 +152,7 @@ final class VisibilityClient {
         .setOrder(query.order());
   }
 
-  private <R extends MessageLite> CompletableFuture<List<R>> callAllPartitions(
+  <R extends MessageLite> CompletableFuture<List<R>> callAllPartitions(
       PeerMethod<ScanRequest, R> method,
       Function<GroupId, ScanRequest.Builder> requestFactory,
       CallContext context) {
@@ -211,6 +212,9 @@ final class VisibilityClient {
       for (ListedRun run : merged) {
         if (runs.size() == limit || byteCount >= MAX_PAGE_BYTES) {
           return Optional.of(new RunPage(runs, createToken(query.order(), cursor)));
+        }
+        if (run.getIsScanPosition()) {
+          return Optional.of(new RunPage(runs, createToken(query.order(), run.getSortKey())));
         }
         if (!run.hasInfo()) {
           largeRunPartition = Iterables.indexOf(lists, list -> list.getRunsList().contains(run));

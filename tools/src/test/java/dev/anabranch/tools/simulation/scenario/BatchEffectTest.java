@@ -82,9 +82,6 @@ final class BatchEffectTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A batch does not return to the runs that arrive after it has read their page",
-      withExceptions = AssertionError.class)
   void batchSelectsTheRunsWhoseStartsAreStranded() {
     scenario.getSite("east").holdReplication();
     WORKFLOW_IDS.forEach(workflowId -> east.startWorkflow(workflowId, AWAIT_END));

@@ -15,13 +15,11 @@ import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
-import io.temporal.api.workflowservice.v1.StopBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which runs a batch selects in a chain that continues after the batch's cutoff. */
 final class BatchSuccessorTest {
@@ -135,36 +133,19 @@ final class BatchSuccessorTest {
   }
 
   @Test
-  void batchRetainsOnlyRunsThatCloseAfterItsCutoffUntilItIsStopped() {
+  void runningBatchDoesNotDelayTheExpiryOfRuns() {
     Scenario scenario = Scenario.start(SHORT_RETENTION);
     ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("never"));
-    client.terminateWorkflow(WORKFLOW_IDS.get(0));
-    scenario.runFor(Duration.ofSeconds(1));
     startSlowSignalBatch(client);
     scenario.runFor(Duration.ofSeconds(1));
+
     client.terminateWorkflow(WORKFLOW_IDS.get(1));
     scenario.runFor(Duration.ofSeconds(15));
-    assertThat(client.listRuns())
-        .filteredOn(WorkflowExecutionInfo::hasCloseTime)
-        .map(run -> run.getExecution().getWorkflowId())
-        .containsExactly(WORKFLOW_IDS.get(1));
 
-    client.call(
-        WorkflowServiceGrpc.getStopBatchOperationMethod(),
-        StopBatchOperationRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setJobId(JOB_ID)
-            .setReason("test")
-            .build());
-    scenario.runFor(Duration.ofSeconds(6));
-
-    assertThat(client.listRuns()).noneMatch(WorkflowExecutionInfo::hasCloseTime);
+    assertThat(client.listRuns()).hasSize(WORKFLOW_IDS.size() - 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A batch finds a chain only through the run that was open at its cutoff",
-      withExceptions = AssertionError.class)
   void batchSignalsAWorkflowWhoseEarlierRunAClientHasDeleted() {
     Scenario scenario = Scenario.start(OPTIONS);
     ScenarioClient client = startWorkflows(scenario, new Step.Sleep(Duration.ofSeconds(4)));

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A paged list contains each schedule once, although one changes between two pages. */
 final class SchedulePagingTest {
@@ -70,9 +69,6 @@ final class SchedulePagingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The start time of the schedule's new run is behind the cursor",
-      withExceptions = AssertionError.class)
   void listsAScheduleWhoseRunIsReplacedBetweenPages() {
     assertListIsComplete(
         () -> {
