@@ -50,6 +50,14 @@ final class NamespacePrinter {
       printField(output, "Multi-site", describeDurability(settings));
       printField(
           output,
+          "Unknown workflows",
+          settings.hasUnknownWorkflowTimeout()
+              ? "refused "
+                  + formatDuration(settings.getUnknownWorkflowTimeout())
+                  + " after a failover"
+              : "");
+      printField(
+          output,
           "Salvage by input",
           String.join(", ", settings.getSalvageByInputActivityTypesList()));
       printField(

@@ -56,6 +56,15 @@ final class SettingsOptions {
   }
 
   @Option(
+      names = "--unknown-workflow-timeout",
+      paramLabel = "DURATION",
+      description =
+          "For how long after a forced failover a request to a workflow whose start can be stranded gets UNAVAILABLE instead of NOT_FOUND. Initially 0s, which means until the old site returns or is retired.")
+  void setUnknownWorkflowTimeout(Duration timeout) {
+    update.setUnknownWorkflowTimeout(Durations.fromMillis(timeout.toMillis()));
+  }
+
+  @Option(
       names = "--salvage-by-input-activity-types",
       paramLabel = "TYPE[,TYPE]",
       description =

@@ -9,12 +9,14 @@ import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ActivityAttemptFailed;
 import dev.anabranch.protocol.transition.ActivityAttemptReleased;
 import dev.anabranch.protocol.transition.ActivityAttemptStarted;
 import dev.anabranch.protocol.transition.ActivityHeartbeatRecorded;
 import dev.anabranch.protocol.transition.ActivityModified;
 import dev.anabranch.protocol.transition.ActivityRetryDue;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.function.Consumer;
 
@@ -166,6 +168,27 @@ public final class ActivityApplier {
             }
           }
         });
+  }
+
+  /**
+   * Puts an attempt that {@code record} can have made dispatchable behind the last control
+   * operation.
+   */
+  public static void applyBarrier(WorkflowState.Builder state, TransitionRecord record) {
+    HistoryEvent event = record.hasEvent() ? record.getEvent() : record.getInheritedEvent();
+    long scheduledEventId =
+        switch (record.getKindCase()) {
+          case ACTIVITY_ATTEMPT_FAILED -> record.getActivityAttemptFailed().getScheduledEventId();
+          case ACTIVITY_RETRY_DUE -> record.getActivityRetryDue().getScheduledEventId();
+          case ACTIVITY_MODIFIED -> record.getActivityModified().getScheduledEventId();
+          default -> event.hasActivityTaskScheduledEventAttributes() ? event.getEventId() : 0;
+        };
+    if (scheduledEventId != 0) {
+      modifyActivity(
+          state.getRunBuilder(),
+          scheduledEventId,
+          activity -> activity.setBarrierId(state.getLastControlId()));
+    }
   }
 
   private static void setAttemptTime(

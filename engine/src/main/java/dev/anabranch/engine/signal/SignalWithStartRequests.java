@@ -6,7 +6,7 @@ import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 
 /** Splits a signal-with-start request into its two halves. */
-final class SignalWithStartRequests {
+public final class SignalWithStartRequests {
   private SignalWithStartRequests() {}
 
   static SignalWorkflowExecutionRequest toSignalRequest(
@@ -22,7 +22,7 @@ final class SignalWithStartRequests {
     return signal.build();
   }
 
-  static StartWorkflowExecutionRequest toStartRequest(
+  public static StartWorkflowExecutionRequest toStartRequest(
       SignalWithStartWorkflowExecutionRequest request) {
     var start =
         StartWorkflowExecutionRequest.newBuilder()

@@ -3,8 +3,10 @@ package dev.anabranch.engine.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.Timestamp;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.Confirmation;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.VersionClaimed;
@@ -33,6 +35,7 @@ public final class Decision {
   private final List<TransitionRecord> records = new ArrayList<>();
   private final List<RunState> supersededRuns = new ArrayList<>();
   private TransitionApplier applier;
+  private boolean isControlOperation;
   private long recordBytes;
   private long upsertedKeyCount;
 
@@ -166,6 +169,12 @@ public final class Decision {
   public void appendRecord(TransitionRecord.Builder builder) {
     TransitionRecord record = builder.build();
     StateSizeLimit.checkTransitionSize(getWorkflowId(), recordBytes + record.getSerializedSize());
+    if (record.hasInput()
+        && !record.getInput().hasOriginId()
+        && InputIds.isChainRequest(record.getInput().getInputId())) {
+      // A worker, not the client's call, records the acceptance of an update.
+      setControlOperation(true);
+    }
     applier.applyRecord(record);
     records.add(record);
     recordBytes += record.getSerializedSize();
@@ -188,6 +197,14 @@ public final class Decision {
         && parentState.getTipId().getFailoverVersion() != getFailoverVersion()) {
       appendRecord(
           TransitionRecord.newBuilder().setVersionClaimed(VersionClaimed.getDefaultInstance()));
+    }
+  }
+
+  /** Sets whether the transition is a control operation, and so a barrier for later activities. */
+  public void setControlOperation(boolean newValue) {
+    if (newValue != isControlOperation && context.formatVersion() >= FormatVersions.VERSION_4) {
+      isControlOperation = newValue;
+      truncateRecords(records.size());
     }
   }
 
@@ -225,12 +242,16 @@ public final class Decision {
     if (parentState.hasTipId()) {
       transition.setParentId(parentState.getTipId());
     }
+    if (isControlOperation) {
+      transition.setConfirmation(Confirmation.CONFIRMATION_AWAITED);
+    }
     return transition.build();
   }
 
   private TransitionApplier createApplier() {
     TransitionApplier created = new TransitionApplier(parentState, supersededRuns::add);
-    created.beginTransition(getWorkflowId(), context.transitionId(), timeMillis);
+    created.beginTransition(
+        getWorkflowId(), context.transitionId(), timeMillis, isControlOperation);
     return created;
   }
 }

@@ -17,6 +17,7 @@ import dev.anabranch.engine.versioning.VersioningApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.Confirmation;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -66,7 +67,10 @@ public final class TransitionApplier {
         transition.getParentId(),
         state.getTipId());
     beginTransition(
-        transition.getWorkflowId(), transition.getId(), transition.getTimestampMillis());
+        transition.getWorkflowId(),
+        transition.getId(),
+        transition.getTimestampMillis(),
+        transition.getConfirmation() != Confirmation.CONFIRMATION_UNSPECIFIED);
     transition.getRecordsList().forEach(this::applyRecord);
   }
 
@@ -88,7 +92,11 @@ public final class TransitionApplier {
     return state.getRunOrBuilder().getNextEventId();
   }
 
-  void beginTransition(String workflowId, TransitionId id, long timestampMillis) {
+  void beginTransition(
+      String workflowId, TransitionId id, long timestampMillis, boolean isControlOperation) {
+    if (isControlOperation) {
+      state.setLastControlId(id);
+    }
     if (Runs.isOpen(state.getRunOrBuilder())) {
       RunState.Builder run = state.getRunBuilder();
       run.setTransitionCount(run.getTransitionCount() + 1);
@@ -162,6 +170,9 @@ public final class TransitionApplier {
           throw new IllegalStateException(
               "Workflow %s has a record of a kind that this release does not know"
                   .formatted(state.getWorkflowId()));
+    }
+    if (state.hasLastControlId()) {
+      ActivityApplier.applyBarrier(state, record);
     }
     if (record.getStepKeyHasTaskQueue()) {
       ActivityApplier.addTaskQueueToStepKey(getRunBuilder());

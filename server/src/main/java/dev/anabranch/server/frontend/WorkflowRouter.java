@@ -289,7 +289,6 @@ public final class WorkflowRouter {
       if (!isLocal) {
         attempt = attempt.copy();
         watchRelay(site, attempt, MIN_RELAY_TIME);
-        attempt = attempt.exceptionallyCompose(this::checkRelayedRefusal);
       }
       return attempt.whenComplete(
           (reply, failure) -> {
@@ -350,33 +349,6 @@ public final class WorkflowRouter {
                 } else if (!attempt.isDone()) {
                   watchRelay(site, attempt, RETRY_BACKOFF.maxDelay());
                 }
-              });
-    }
-
-    /**
-     * The active site cannot know of a signal that is stranded here. The local leader refuses the
-     * signal only if it has not stored it, so any other outcome is unknown.
-     */
-    private CompletableFuture<WorkflowReply> checkRelayedRefusal(Throwable failure) {
-      ApiException error = ApiException.fromFailure(failure);
-      if (error.getCode() != Code.NOT_FOUND || !method.equals(WorkflowMethods.SIGNAL)) {
-        return CompletableFuture.failedFuture(error);
-      }
-      Duration timeout = Comparators.min(ATTEMPT_TIMEOUT, context.getReplyTime());
-      return groupRouter
-          .callLeader(
-              topology.getLocalNode().site(), group, method.peerMethod(), envelope.build(), timeout)
-          .handle(
-              (_, localFailure) -> {
-                boolean isRefused =
-                    localFailure != null
-                        && ApiException.fromFailure(localFailure).getCode()
-                            == Code.FAILED_PRECONDITION;
-                throw isRefused
-                    ? error
-                    : new ApiException(
-                        Code.UNAVAILABLE,
-                        "An earlier attempt of this signal may have been stored.");
               });
     }
 

@@ -118,7 +118,25 @@ public final class TaskBacklog implements StateListener {
 
   /** Stops offering a task that cannot start, so that it does not hold up its queue. */
   public void skipTask(QueueKey polledQueue, TaskHint hint) {
-    BacklogRow row = BacklogRow.forHint(polledQueue, hint);
+    withdrawRow(BacklogRow.forHint(polledQueue, hint));
+  }
+
+  /** Like {@link #skipTask}, until {@link #restoreTask}. */
+  public void withdrawTask(WorkflowKey workflow, DispatchableTask task) {
+    withdrawRow(BacklogRow.forTask(workflow, task));
+  }
+
+  /** Offers {@code task} again if {@code state}, the workflow's last staged state, still has it. */
+  public void restoreTask(WorkflowKey workflow, WorkflowState state, DispatchableTask task) {
+    if (listTasks(state).contains(task)) {
+      BacklogRow row = BacklogRow.forTask(workflow, task);
+      Set<BacklogRoute> changedQueues = new LinkedHashSet<>();
+      changeWindow(row, changedQueues, queue -> queue.addRow(row));
+      changedQueues.forEach(this::offerDueTasks);
+    }
+  }
+
+  private void withdrawRow(BacklogRow row) {
     BacklogRoute route = getRoute(row);
     QueueBacklog queue = queues.get(route);
     if (queue != null) {

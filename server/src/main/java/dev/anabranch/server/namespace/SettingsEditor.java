@@ -54,6 +54,14 @@ final class SettingsEditor {
       requireRange("automatic failover delay", delay, Durations.ZERO, MAX_FAILOVER_DELAY);
       updated.setAutomaticFailoverDelay(delay);
     }
+    if (update.hasUnknownWorkflowTimeout()) {
+      Duration timeout = update.getUnknownWorkflowTimeout();
+      requireRange("unknown workflow timeout", timeout, Durations.ZERO, MAX_RETENTION);
+      updated.setUnknownWorkflowTimeout(timeout);
+      if (timeout.equals(Durations.ZERO)) {
+        updated.clearUnknownWorkflowTimeout();
+      }
+    }
     if (update.hasSalvageByInputActivityTypes()) {
       updated
           .clearSalvageByInputActivityTypes()

@@ -8,30 +8,15 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.server.store.WorkflowKey;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Delays the outcome of one update until the state on which it depends is confirmed (R9). */
 public final class ConfirmationWait {
-  /** Shorter than the timeout of a routed call, so that the client learns the cause. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
-
   private boolean isRequired;
   private long elapsedNanos;
 
-  /**
-   * Completes once a reply may acknowledge the writes up to {@code tipId}. For a reply that does
-   * not come from the update that wrote them.
-   */
-  public static CompletableFuture<?> awaitDurable(
-      Partition partition, WorkflowKey key, TransitionId tipId) {
-    return partition.getConfirmations().hasMultiSiteDurability(key.namespaceId())
-        ? awaitConfirmed(partition, key, tipId)
-        : CompletableFuture.completedFuture(true);
-  }
-
-  /** Like {@link #awaitDurable}, whatever the namespace's durability. */
+  /** Completes once {@code tipId}, the tip of an earlier read, is confirmed. */
   public static CompletableFuture<?> awaitConfirmed(
       Partition partition, WorkflowKey key, TransitionId tipId) {
     Confirmations confirmations = partition.getConfirmations();
@@ -40,7 +25,7 @@ public final class ConfirmationWait {
       return CompletableFuture.completedFuture(true);
     }
     if (!partition.getWriteLease().isWritable(namespaceId)) {
-      return confirmations.awaitConfirmed(namespaceId, tipId, TIMEOUT);
+      return confirmations.awaitConfirmed(namespaceId, tipId, Confirmations.TIMEOUT);
     }
     return partition.updateWorkflow(
         key,
@@ -90,7 +75,7 @@ public final class ConfirmationWait {
               String namespaceId = decision.getContext().namespaceId();
               return replication
                   .confirmations()
-                  .awaitConfirmed(namespaceId, id, TIMEOUT)
+                  .awaitConfirmed(namespaceId, id, Confirmations.TIMEOUT)
                   .thenCompose(
                       _ -> {
                         elapsedNanos = clock.getMonotonicNanos() - startNanos;

@@ -9,6 +9,12 @@ public interface Confirmations {
   /** A site that lags by more than this does not count for {@link #canConfirmWrites}. */
   Duration MAX_CONFIRMATION_LAG = Duration.ofSeconds(2);
 
+  /**
+   * The longest wait of a request. Shorter than the timeout of a routed call, so that the client
+   * learns the cause.
+   */
+  Duration TIMEOUT = Duration.ofSeconds(5);
+
   /** Returns whether the namespace acknowledges only confirmed writes. */
   boolean hasMultiSiteDurability(String namespaceId);
 
@@ -36,4 +42,15 @@ public interface Confirmations {
 
   /** Completes when {@link #isConfirmed}. Fails with {@code UNAVAILABLE} after {@code timeout}. */
   CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout);
+
+  /** Returns false if control operations are acknowledged with one copy. */
+  default boolean confirmsControlOperations(String namespaceId) {
+    return hasConfirmationQuorum(namespaceId) || hasMultiSiteDurability(namespaceId);
+  }
+
+  /**
+   * Completes when {@link #canConfirmWrites}, or unless {@link #confirmsControlOperations}. Fails
+   * with {@code UNAVAILABLE} after {@code timeout}.
+   */
+  CompletableFuture<Void> awaitCurrentStandby(String namespaceId, Duration timeout);
 }

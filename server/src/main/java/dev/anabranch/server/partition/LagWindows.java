@@ -1,7 +1,9 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.protocol.history.HistorySegment;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
+import java.time.Duration;
 import java.util.List;
 
 /** Tells which stranded transitions can still reach a partition. Called on its loop. */
@@ -28,4 +30,19 @@ public interface LagWindows {
    * arriving.
    */
   boolean hasPartialTail(String namespaceId, List<HistorySegment> segments);
+
+  /**
+   * Returns whether a tail that can still arrive would win over a branch that ends in {@code
+   * tipId}.
+   */
+  default boolean canTailWin(String namespaceId, TransitionId tipId) {
+    return listAwaitedVersions(namespaceId).stream()
+        .anyMatch(version -> tipId.getFailoverVersion() <= version);
+  }
+
+  /** Returns whether the last forced or automatic failover ended less than {@code period} ago. */
+  boolean hasFailedOverWithin(String namespaceId, Duration period);
+
+  /** Names the sites and versions of that failover, for an error message. */
+  String describeLastFailover(String namespaceId);
 }

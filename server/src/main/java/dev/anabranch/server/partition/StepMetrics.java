@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.metrics.NamespaceCounter;
 import dev.anabranch.server.metrics.SlowStepLog;
 import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import dev.anabranch.server.metrics.TaskQueueMetrics;
@@ -23,6 +24,7 @@ public final class StepMetrics {
   private final NamespaceDirectory directory;
   private final TaskQueueMetrics taskQueues;
   private final WorkflowOutcomes outcomes;
+  private final NamespaceCounter unknownWorkflowCalls;
   private final Map<Stage, SlowStepLog> slowStepLogs = new EnumMap<>(Stage.class);
 
   StepMetrics(MeterRegistry registry, NodeClock clock, NamespaceDirectory directory) {
@@ -30,6 +32,8 @@ public final class StepMetrics {
     this.directory = directory;
     this.taskQueues = new TaskQueueMetrics(registry, this::getNameOrId);
     this.outcomes = new WorkflowOutcomes(registry, this::getNameOrId);
+    this.unknownWorkflowCalls =
+        new NamespaceCounter(registry, "anabranch.failover.unknown.workflow.calls");
     for (Stage stage : Stage.values()) {
       slowStepLogs.put(stage, new SlowStepLog(clock, stage));
     }
@@ -37,6 +41,11 @@ public final class StepMetrics {
 
   public TaskQueueMetrics getTaskQueues() {
     return taskQueues;
+  }
+
+  /** Counts a call that fails because its workflow's start can be stranded. */
+  public void countUnknownWorkflowCall(String namespace) {
+    unknownWorkflowCalls.incrementCount(namespace);
   }
 
   /** Reports that a poll has taken {@code task}. */

@@ -12,6 +12,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.Confirmation;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import dev.anabranch.server.metrics.SlowStepLog.Stage;
@@ -219,6 +220,10 @@ public final class TransitionPipeline {
 
   private Transition createTransition(String namespaceId, Decision decision) {
     Transition transition = decision.toTransition();
+    if (transition.getConfirmation() == Confirmation.CONFIRMATION_AWAITED
+        && !replication.confirmations().confirmsControlOperations(namespaceId)) {
+      transition = transition.toBuilder().setConfirmation(Confirmation.CONFIRMATION_WAIVED).build();
+    }
     if (transition.hasParentId()) {
       return transition;
     }

@@ -1,12 +1,17 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.store.WorkflowKey;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +71,31 @@ public final class WorkflowTransaction {
   }
 
   /**
+   * Returns the transition whose confirmation confirms {@code id}, which is on this decision's
+   * branch. Only a descendant of the current version confirms an earlier one, so that can be this
+   * decision, which must then claim the version. Returns null if {@code id} is confirmed, or if
+   * control operations need no confirmation.
+   */
+  public @Nullable TransitionId findAwaitedId(TransitionId id) {
+    Confirmations confirmations = replication.confirmations();
+    String namespaceId = getKey().namespaceId();
+    if (TransitionIds.isNone(id)
+        || confirmations.isConfirmed(namespaceId, id)
+        || !confirmations.confirmsControlOperations(namespaceId)) {
+      return null;
+    }
+    if (id.getFailoverVersion() == decision.getFailoverVersion()) {
+      return id;
+    }
+    return findAwaitedId(
+        entry.getTree().getWinningBranch().ranges().stream()
+            .filter(range -> range.failoverVersion() > id.getFailoverVersion())
+            .map(TransitionRange::getFirstId)
+            .findFirst()
+            .orElse(decision.getContext().transitionId()));
+  }
+
+  /**
    * Completes each pending activity whose result a losing branch holds, unless it can wait for a
    * pending input that preceded that result. The partition does this before and after the handler.
    * A handler that both schedules and starts activities must call it in between.
@@ -94,6 +124,31 @@ public final class WorkflowTransaction {
     if (entry.hasSalvageableSteps()) {
       SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey());
     }
+  }
+
+  /**
+   * Returns whether a stranded tail that can still arrive would win over this decision's branch.
+   */
+  public boolean canTailWin() {
+    return replication
+        .lagWindows()
+        .canTailWin(getKey().namespaceId(), decision.getState().getTipId());
+  }
+
+  /**
+   * Returns whether no run is open, but a stranded start can still open one. That is taken to end
+   * with the namespace's unknown workflow timeout.
+   */
+  public boolean isWorkflowUnknown() {
+    NamespaceSettings settings = decision.getContext().settings();
+    return !decision.hasOpenRun()
+        && canTailWin()
+        && (!settings.hasUnknownWorkflowTimeout()
+            || replication
+                .lagWindows()
+                .hasFailedOverWithin(
+                    getKey().namespaceId(),
+                    Duration.ofMillis(Times.toMillis(settings.getUnknownWorkflowTimeout()))));
   }
 
   /** Returns whether the workflow has transitions of a stranded tail that is still arriving. */

@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Tracks how far each origin log is confirmed: accepted by a majority of the namespace's sites
@@ -64,6 +66,14 @@ final class ConfirmationTracker {
                 Code.UNAVAILABLE,
                 "No second site has confirmed transition %s within %d ms."
                     .formatted(TransitionIds.formatId(id), timeout.toMillis())));
+  }
+
+  /** Completes when {@code condition} holds, which is checked after each report of a peer. */
+  CompletableFuture<Void> awaitReport(
+      BooleanSupplier condition, Duration timeout, Supplier<ApiException> timeoutError) {
+    return condition.getAsBoolean()
+        ? CompletableFuture.completedFuture(null)
+        : waiters.await(condition, timeout, timeoutError);
   }
 
   /** Returns this site's report on a namespace in a watermark exchange. */

@@ -1,6 +1,8 @@
 package dev.anabranch.server.replication;
 
+import com.google.rpc.Code;
 import dev.anabranch.engine.activity.MultiSiteSteps;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceSites;
@@ -78,5 +80,17 @@ final class PartitionConfirmations implements Confirmations {
       String namespaceId, TransitionId id, Duration timeout) {
     peers.expediteShipping(namespaceId, id);
     return tracker.awaitConfirmed(namespaceId, id, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCurrentStandby(String namespaceId, Duration timeout) {
+    return tracker.awaitReport(
+        () -> !confirmsControlOperations(namespaceId) || canConfirmWrites(namespaceId),
+        timeout,
+        () ->
+            new ApiException(
+                Code.UNAVAILABLE,
+                "This request needs a second site, and no standby site is within %d s of the active one. This attempt had no effect."
+                    .formatted(MAX_CONFIRMATION_LAG.toSeconds())));
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
@@ -9,6 +10,7 @@ import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.partition.LagWindows;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the open lag windows from the namespace's failovers and its peers' watermarks. */
@@ -75,5 +77,36 @@ final class PartitionLagWindows implements LagWindows {
 
   private boolean isArriving(@Nullable OriginLog log) {
     return log != null && log.getIdleTime(startNanos).compareTo(TAIL_IDLE_TIMEOUT) < 0;
+  }
+
+  @Override
+  public boolean hasFailedOverWithin(String namespaceId, Duration period) {
+    return findLossyFailover(namespaceId)
+        .map(failover -> Timestamps.toMillis(failover.getEndTime()) + period.toMillis())
+        .map(endMillis -> session.getWallClockMillis() < endMillis)
+        .orElse(true);
+  }
+
+  @Override
+  public String describeLastFailover(String namespaceId) {
+    return findLossyFailover(namespaceId)
+        .map(
+            failover ->
+                "the failover from %s (version %d) to %s (version %d)"
+                    .formatted(
+                        failover.getSourceSite(),
+                        failover.getSourceVersion(),
+                        failover.getTargetSite(),
+                        failover.getTargetVersion()))
+        .orElse("an earlier failover");
+  }
+
+  private Optional<FailoverRecord> findLossyFailover(String namespaceId) {
+    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
+    List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
+    return failovers.reversed().stream()
+        .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
+        .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
+        .findFirst();
   }
 }

@@ -9,6 +9,7 @@ import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.request.RequestPolicy;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
@@ -42,7 +43,8 @@ public final class StandaloneActivityCalls {
   private static final WorkflowMethod<StartActivityExecutionRequest, StartActivityExecutionResponse>
       START =
           WorkflowMethod.forGrpcMethod(
-              WorkflowServiceGrpc.getStartActivityExecutionMethod(), CallKind.CLIENT_WRITE);
+                  WorkflowServiceGrpc.getStartActivityExecutionMethod(), CallKind.CLIENT_WRITE)
+              .withPolicy(_ -> RequestPolicy.SINGLE_SITE);
   private static final WorkflowMethod<
           DescribeActivityExecutionRequest, DescribeActivityExecutionResponse>
       DESCRIBE =

@@ -7,6 +7,7 @@ import com.google.common.hash.Hasher;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Times;
@@ -18,6 +19,8 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.request.RequestPolicy;
+import dev.anabranch.server.request.RunSelector;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
@@ -49,17 +52,31 @@ public final class UpdateCalls {
       UPDATE =
           WorkflowMethod.forGrpcMethod(
                   WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), CallKind.CLIENT_WRITE)
+              .withPolicy(
+                  request ->
+                      RequestPolicy.forControlOperation(
+                          new RunSelector(
+                              request.getWorkflowExecution(), request.getFirstExecutionRunId())))
               .withMaxWait(MAX_WAIT);
   private static final WorkflowMethod<
           PollWorkflowExecutionUpdateRequest, PollWorkflowExecutionUpdateResponse>
       POLL_UPDATE =
           WorkflowMethod.forGrpcMethod(
                   WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod(), CallKind.RELAYED)
+              .withPolicy(
+                  request ->
+                      RequestPolicy.forControlOperation(
+                          new RunSelector(request.getUpdateRef().getWorkflowExecution(), "")))
               .withMaxWait(MAX_WAIT);
   private static final WorkflowMethod<ExecuteMultiOperationRequest, ExecuteMultiOperationResponse>
       UPDATE_WITH_START =
           WorkflowMethod.forGrpcMethod(
                   WorkflowServiceGrpc.getExecuteMultiOperationMethod(), CallKind.CLIENT_WRITE)
+              .withPolicy(
+                  request ->
+                      StartHandler.terminatesOpenRun(request.getOperations(0).getStartWorkflow())
+                          ? RequestPolicy.REPLACING_START
+                          : RequestPolicy.CONTROL_OPERATION)
               .withMaxWait(MAX_WAIT);
 
   private final WorkflowRouter router;

@@ -19,7 +19,6 @@ import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.UpdateRejected;
-import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
@@ -184,9 +183,8 @@ final class UpdateWaiter {
                   isNamedBy(run, runId)
                       ? prepareReport(run, missingError)
                       : () -> reportEarlierRun(runId, missingError);
-              return ConfirmationWait.awaitDurable(
-                      partition, call.getKey(), snapshot.state().getTipId())
-                  .thenCompose(_ -> report.createResponse());
+              call.setObservedTip(snapshot.state().getTipId());
+              return report.createResponse();
             });
   }
 

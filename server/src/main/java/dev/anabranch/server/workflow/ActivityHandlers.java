@@ -50,9 +50,7 @@ final class ActivityHandlers {
         WorkflowMethods.CANCEL_ACTIVITY,
         RespondActivityTaskCanceledRequest::getTaskToken,
         ActivityTaskHandler::cancel);
-    endpoint.register(
-        WorkflowMethods.RECORD_HEARTBEAT,
-        (call, request) -> recordHeartbeat(call, request, endpoint.getLagWindowErrors()));
+    endpoint.register(WorkflowMethods.RECORD_HEARTBEAT, ActivityHandlers::recordHeartbeat);
   }
 
   private static <Q extends Message, R extends Message> void registerOutcome(
@@ -72,11 +70,7 @@ final class ActivityHandlers {
                           token,
                           method.responseParser(),
                           update -> {
-                            ActivityIdConflicts.checkLagWindow(
-                                call.getPartition().getLagWindows(),
-                                endpoint.getLagWindowErrors(),
-                                update.getDecision(),
-                                token);
+                            ActivityIdConflicts.checkLagWindow(call, update.getDecision(), token);
                             ActivityIdConflicts.checkDeadline(
                                 update.getDecision(), token, conflictDeadlineMillis);
                             if (MultiSiteSteps.canBeMultiSite(update.getDecision(), token)) {
@@ -89,9 +83,7 @@ final class ActivityHandlers {
                       acknowledgeStoredReport(call, token, request, failure)
                           .thenApply(_ -> method.parseResponse(ByteString.EMPTY)))
               .exceptionallyCompose(
-                  failure ->
-                      new StrandedRequest(call, request, endpoint.getLagWindowErrors())
-                          .checkActivityReport(token, failure));
+                  failure -> LagWindowErrors.checkActivityReport(call, token, failure));
         });
   }
 
@@ -168,16 +160,14 @@ final class ActivityHandlers {
   }
 
   private static CompletableFuture<RecordActivityTaskHeartbeatResponse> recordHeartbeat(
-      LeaderCall call, RecordActivityTaskHeartbeatRequest request, LagWindowErrors errors) {
+      LeaderCall call, RecordActivityTaskHeartbeatRequest request) {
     TaskToken token = TaskTokens.parseToken(request.getTaskToken());
     return decideReport(
             call,
             token,
             RecordActivityTaskHeartbeatResponse.parser(),
             update -> ActivityTaskHandler.recordHeartbeat(update.getDecision(), token, request))
-        .exceptionallyCompose(
-            failure ->
-                new StrandedRequest(call, request, errors).checkActivityReport(token, failure));
+        .exceptionallyCompose(failure -> LagWindowErrors.checkActivityReport(call, token, failure));
   }
 
   /** An activity ID also matches later attempts, later activities and later runs. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
 import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.history.Branch;
@@ -16,6 +17,8 @@ import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
@@ -91,8 +94,7 @@ final class ActivityIdConflicts {
    * can have given its ID to another step. That step is taken to have the same start-to-close
    * timeout.
    */
-  static void checkLagWindow(
-      LagWindows lagWindows, LagWindowErrors errors, Decision decision, TaskToken token) {
+  static void checkLagWindow(LeaderCall call, Decision decision, TaskToken token) {
     if (token.getActivityId().isEmpty()) {
       return;
     }
@@ -107,10 +109,15 @@ final class ActivityIdConflicts {
     String namespaceId = decision.getContext().namespaceId();
     long runVersion = getMinStartVersion(run, token);
     long timeoutMillis = Times.toMillis(activity.getAttributes().getStartToCloseTimeout());
+    LagWindows lagWindows = call.getPartition().getLagWindows();
     if (lagWindows.listAwaitedVersions(namespaceId).stream()
             .anyMatch(version -> runVersion <= version && version < activity.getScheduledVersion())
-        && errors.isInRetryPeriod(namespaceId, Duration.ofMillis(timeoutMillis))) {
-      throw errors.createAmbiguousActivityError(namespaceId, token.getActivityId());
+        && lagWindows.hasFailedOverWithin(namespaceId, Duration.ofMillis(timeoutMillis))) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "The replication-lag window of %s is open, so the earlier site can have given activity ID %s to another step. Report the outcome by task token, or again once that site has returned or is retired, or once the activity's start-to-close timeout has passed since the failover."
+              .formatted(lagWindows.describeLastFailover(namespaceId), token.getActivityId()),
+          RetryAtClient.getDefaultInstance());
     }
   }
 

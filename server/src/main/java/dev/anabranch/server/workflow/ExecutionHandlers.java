@@ -3,7 +3,6 @@ package dev.anabranch.server.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
-import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.run.RunDescriptions;
@@ -18,7 +17,6 @@ import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.HistoryPage;
@@ -57,9 +55,7 @@ final class ExecutionHandlers {
     endpoint.register(WorkflowMethods.START, ExecutionHandlers::startWorkflow);
     endpoint.register(WorkflowMethods.SIGNAL, ExecutionHandlers::signalWorkflow);
     endpoint.register(WorkflowMethods.SIGNAL_WITH_START, ExecutionHandlers::signalWithStart);
-    endpoint.register(
-        WorkflowMethods.REQUEST_CANCEL,
-        (call, request) -> requestCancel(call, request, endpoint.getLagWindowErrors()));
+    endpoint.register(WorkflowMethods.REQUEST_CANCEL, ExecutionHandlers::requestCancel);
     endpoint.register(WorkflowMethods.TERMINATE, ExecutionHandlers::terminateWorkflow);
     endpoint.register(WorkflowMethods.DELETE, ExecutionHandlers::deleteWorkflow);
     endpoint.register(WorkflowMethods.DESCRIBE, ExecutionHandlers::describeWorkflow);
@@ -86,7 +82,7 @@ final class ExecutionHandlers {
         search
             .getVerifiedResult(decision)
             .orElseGet(() -> StartHandler.startWorkflow(decision, request));
-    if (!result.started() && hasOpenLagWindow(call)) {
+    if (!result.started() && decision.hasOpenRun()) {
       // The run that the client is given must not turn out to have closed before the request.
       decision.claimVersion();
     }
@@ -179,9 +175,7 @@ final class ExecutionHandlers {
   }
 
   private static CompletableFuture<RequestCancelWorkflowExecutionResponse> requestCancel(
-      LeaderCall call,
-      RequestCancelWorkflowExecutionRequest clientRequest,
-      LagWindowErrors errors) {
+      LeaderCall call, RequestCancelWorkflowExecutionRequest clientRequest) {
     RequestCancelWorkflowExecutionRequest request =
         clientRequest.getRequestId().isEmpty()
             ? clientRequest.toBuilder().setRequestId(call.getCallId()).build()
@@ -191,11 +185,7 @@ final class ExecutionHandlers {
     return call.updateWorkflow(
             List.of(inputId),
             update -> {
-              if (runId.isEmpty()
-                  && request.getFirstExecutionRunId().isEmpty()
-                  && !update.hasInput(inputId)) {
-                checkNoStrandedRestart(call, update, errors);
-              }
+
               // A refusal is recorded, so the decision must not throw for a run that may exist.
               boolean namesOtherRun =
                   !runId.isEmpty()
@@ -212,35 +202,6 @@ final class ExecutionHandlers {
             namesOtherRun ->
                 namesOtherRun ? cancelEarlierRun(call, request) : completedFuture(true))
         .thenApply(_ -> RequestCancelWorkflowExecutionResponse.getDefaultInstance());
-  }
-
-  /**
-   * Throws {@code UNAVAILABLE} if the current run is closed and a stranded signal-with-start can
-   * replace it, for as long as {@link StrandedRequest} does for a termination.
-   */
-  private static void checkNoStrandedRestart(
-      LeaderCall call, WorkflowTransaction update, LagWindowErrors errors) {
-    Decision decision = update.getDecision();
-    if (call.isServerCall()
-        || !decision.hasRun()
-        || decision.hasOpenRun()
-        || decision.getRun().getOrigin().hasStandaloneActivity()) {
-      return;
-    }
-    if (update.mayHavePendingInputs()
-        || (hasOpenLagWindow(call)
-            && errors.isInRetryPeriod(
-                call.getKey().namespaceId(), LagWindowErrors.SDK_RETRY_PERIOD))) {
-      throw new ApiException(
-          Code.UNAVAILABLE,
-          "Workflow %s has no open run, and a signal-with-start from before the failover can still start one. Name the run, or repeat the request."
-              .formatted(call.getKey().workflowId()),
-          RetryAtClient.getDefaultInstance());
-    }
-  }
-
-  private static boolean hasOpenLagWindow(LeaderCall call) {
-    return call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
   }
 
   private static RequestCancelWorkflowExecutionRequest omitRunId(
@@ -288,20 +249,14 @@ final class ExecutionHandlers {
         TerminateWorkflowExecutionResponse.parser(),
         update -> {
           Decision decision = update.getDecision();
-          if (call.isServerCall()
-              && ReinjectionHandler.canReopen(decision.getRun())
-              && (hasOpenLagWindow(call) || update.mayHavePendingInputs())) {
-            // A batch operation counts a closed run as terminated.
-            TerminateHandler.recordTerminationOfClosedRun(decision, request);
-          } else if (!call.isRetry()
-              || !isTerminationBy(decision.getRun().getCloseEvent(), request)) {
+          if (!call.isRetry() || !isTerminationBy(decision.getRun().getCloseEvent(), request)) {
             TerminateHandler.terminateWorkflow(decision, request);
           }
           return TerminateWorkflowExecutionResponse.getDefaultInstance();
         });
   }
 
-  /** Recognizes a termination by content, because its re-injected copy has no call ID. */
+  /** Recognizes a termination by content, because an SDK's retry has another call ID. */
   static boolean isTerminationBy(HistoryEvent event, TerminateWorkflowExecutionRequest request) {
     var termination = event.getWorkflowExecutionTerminatedEventAttributes();
     return event.hasWorkflowExecutionTerminatedEventAttributes()
@@ -314,13 +269,8 @@ final class ExecutionHandlers {
     if (request.getWorkflowExecution().getRunId().isEmpty()) {
       return deleteCurrentRun(call);
     }
-    Partition partition = call.getPartition();
-    // A site that is not active can lack the run, or have a deletion that has lost.
-    return partition
-        .getWriteLease()
-        .awaitWritable(call.getKey().namespaceId())
-        .thenCompose(
-            _ -> partition.readRun(call.getKey(), request.getWorkflowExecution().getRunId()))
+    return call.getPartition()
+        .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
         .thenCompose(run -> call.makeDecision(decision -> closeRun(decision, run.getRunId())))
         .thenCompose(runId -> deleteIfPresent(call, runId))
         .thenApply(deleted -> DeleteWorkflowExecutionResponse.getDefaultInstance());

@@ -1,101 +1,80 @@
 package dev.anabranch.server.workflow;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import com.google.common.base.CharMatcher;
-import com.google.protobuf.util.Timestamps;
 import com.google.rpc.Code;
-import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RetryAtClient;
-import dev.anabranch.protocol.namespace.FailoverKind;
-import dev.anabranch.protocol.namespace.FailoverRecord;
-import dev.anabranch.protocol.namespace.FailoverState;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.partition.LagWindows;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
-/** Tells a client that a workflow which is not found can still arrive from another site. */
+/** Qualifies the {@code NOT_FOUND} of a read or a worker's report while a lag window is open. */
 final class LagWindowErrors {
   /** Twice as long as an SDK retries one call by default. */
-  static final Duration SDK_RETRY_PERIOD = Duration.ofMinutes(2);
+  private static final Duration SDK_RETRY_PERIOD = Duration.ofMinutes(2);
 
-  /** Also covers an application that repeats the call with the same request ID. */
-  static final Duration APPLICATION_RETRY_PERIOD = Duration.ofMinutes(15);
+  private LagWindowErrors() {}
 
-  private final NamespaceDirectory directory;
-  private final NodeClock clock;
-
-  LagWindowErrors(NamespaceDirectory directory, NodeClock clock) {
-    this.clock = clock;
-    this.directory = directory;
+  /**
+   * Fails with {@code failure}, whose message names the open lag window if it is {@code NOT_FOUND}.
+   */
+  static <R> CompletableFuture<R> explainReadFailure(LeaderCall call, Throwable failure) {
+    ApiException error = ApiException.fromFailure(failure);
+    if (error.getCode() != Code.NOT_FOUND
+        || !call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId())) {
+      return failedFuture(failure);
+    }
+    return failedFuture(
+        new ApiException(
+            error.getStatus().toBuilder().setMessage(describeWindow(call, error)).build()));
   }
 
   /**
-   * Returns {@code failure}, with the open lag window in its message if it is {@code NOT_FOUND}.
+   * Fails with {@code failure}, or with {@code UNAVAILABLE} if a tail that wins can hold the start
+   * of the attempt {@code token}. The worker must then repeat its report.
    */
-  Throwable addLagWindow(LeaderCall call, Throwable failure) {
+  static <R> CompletableFuture<R> checkActivityReport(
+      LeaderCall call, TaskToken token, Throwable failure) {
     ApiException error = ApiException.fromFailure(failure);
+    TransitionId refusedTipId = call.findUnreconciledTipId();
+    LagWindows lagWindows = call.getPartition().getLagWindows();
     String namespaceId = call.getKey().namespaceId();
     if (error.getCode() != Code.NOT_FOUND
-        || !call.getPartition().getLagWindows().hasOpenLagWindow(namespaceId)) {
-      return failure;
+        || refusedTipId == null
+        || !lagWindows.hasFailedOverWithin(namespaceId, SDK_RETRY_PERIOD)) {
+      return failedFuture(failure);
     }
-    return new ApiException(
-        error.getStatus().toBuilder().setMessage(describeWindow(namespaceId, error)).build());
+    return call.getPartition()
+        .readWorkflow(call.getKey())
+        .thenCompose(
+            snapshot -> {
+              TransitionId startId = token.getStartTransitionId();
+              boolean wasStartKnown =
+                  token.hasStartTransitionId()
+                      && snapshot.getBranch().contains(startId)
+                      && !TransitionIds.isAfter(startId, refusedTipId);
+              boolean canTailFollow =
+                  lagWindows.canTailWin(namespaceId, refusedTipId)
+                      || !snapshot.state().getTipId().equals(refusedTipId);
+              return failedFuture(
+                  wasStartKnown || !canTailFollow
+                      ? failure
+                      : new ApiException(
+                          Code.UNAVAILABLE,
+                          describeWindow(call, error),
+                          RetryAtClient.getDefaultInstance()));
+            });
   }
 
-  /**
-   * Returns the error for a request that this site would refuse, and the earlier site can have
-   * stored.
-   */
-  ApiException createUnknownOutcomeError(String namespaceId, ApiException refusal) {
-    return new ApiException(
-        Code.UNAVAILABLE, describeWindow(namespaceId, refusal), RetryAtClient.getDefaultInstance());
-  }
-
-  ApiException createAmbiguousActivityError(String namespaceId, String activityId) {
-    return new ApiException(
-        Code.UNAVAILABLE,
-        "The replication-lag window of %s is open, so the earlier site can have given activity ID %s to another step. Report the outcome by task token, or again once that site has returned or is retired, or once the activity's start-to-close timeout has passed since the failover."
-            .formatted(describeFailover(namespaceId), activityId),
-        RetryAtClient.getDefaultInstance());
-  }
-
-  /** Returns whether a client can still be retrying a call that it began at the earlier site. */
-  boolean isInRetryPeriod(String namespaceId, Duration retryPeriod) {
-    return findLossyFailover(namespaceId)
-        .map(failover -> Timestamps.toMillis(failover.getEndTime()) + retryPeriod.toMillis())
-        .map(endMillis -> clock.getWallClockMillis() < endMillis)
-        .orElse(true);
-  }
-
-  private String describeWindow(String namespaceId, ApiException error) {
-    return "%s. The replication-lag window of %s is open, so this site does not know all that the earlier site accepted. A start of this workflow ID can still arrive. This attempt had no effect, but one that the earlier site stored can still take effect: reuse the request ID if you send the request again."
+  private static String describeWindow(LeaderCall call, ApiException error) {
+    return "%s. The replication-lag window of %s is open, so this site does not know all that the earlier site accepted. A start of this workflow ID can still arrive."
         .formatted(
             CharMatcher.is('.').trimTrailingFrom(error.getStatus().getMessage()),
-            describeFailover(namespaceId));
-  }
-
-  private Optional<FailoverRecord> findLossyFailover(String namespaceId) {
-    NamespaceRecord namespace = directory.findById(namespaceId);
-    List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
-    return failovers.reversed().stream()
-        .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
-        .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
-        .findFirst();
-  }
-
-  private String describeFailover(String namespaceId) {
-    return findLossyFailover(namespaceId)
-        .map(
-            failover ->
-                "the failover from %s (version %d) to %s (version %d)"
-                    .formatted(
-                        failover.getSourceSite(),
-                        failover.getSourceVersion(),
-                        failover.getTargetSite(),
-                        failover.getTargetVersion()))
-        .orElse("an earlier failover");
+            call.getPartition().getLagWindows().describeLastFailover(call.getKey().namespaceId()));
   }
 }

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.run.StartResult;
@@ -12,14 +12,12 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CallReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.VersionClaimed;
@@ -27,6 +25,9 @@ import dev.anabranch.server.matching.OverdueQueues;
 import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.request.ConfirmationWaiter;
+import dev.anabranch.server.request.RequestPolicy;
+import dev.anabranch.server.request.WorkflowRequest;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.ActivityType;
 import java.time.Duration;
@@ -44,6 +45,7 @@ public final class LeaderCall {
   private final WorkflowLeader leader;
   private final WorkflowCall call;
   private final WorkflowKey key;
+  private final WorkflowRequest request;
   private final List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
   private final OptionalLong initialVersion;
   private @Nullable ConfirmationWait confirmationWait;
@@ -51,16 +53,18 @@ public final class LeaderCall {
   private @Nullable RunState sourceRun;
   private @Nullable ActivityType resultType;
   private @Nullable WriteAttempt writeAttempt;
-  private @Nullable NotFoundContext notFoundContext;
 
-  /** What the site knew when a decision threw {@code NOT_FOUND}. A tail can arrive after that. */
-  record NotFoundContext(
-      TransitionId tipId, List<Long> awaitedVersions, boolean canPendingInputOpenRun) {}
-
-  LeaderCall(WorkflowLeader leader, WorkflowCall call) {
+  LeaderCall(WorkflowLeader leader, WorkflowCall call, RequestPolicy policy, NodeClock clock) {
     this.leader = leader;
     this.call = call;
     this.key = new WorkflowKey(call.getNamespaceId(), call.getWorkflowId());
+    this.request =
+        new WorkflowRequest(
+            leader.partition(),
+            key,
+            policy,
+            new ConfirmationWaiter(
+                leader.partition(), key.namespaceId(), clock, call.getTimeoutMillis()));
     this.initialVersion = findWritableVersion();
   }
 
@@ -97,41 +101,23 @@ public final class LeaderCall {
       List<String> inputIds, Function<WorkflowTransaction, R> handler) {
     Function<WorkflowTransaction, R> limitedHandler =
         update -> {
-          R result = runHandler(update, handler);
+          R result = handler.apply(update);
           StateSizeLimit.checkGrowth(update.getDecision());
           return result;
         };
-    return getPartition()
-        .updateWorkflow(
-            key,
-            inputIds,
-            update -> {
-              confirmationWait = update.getConfirmationWait();
-              R result =
-                  writeAttempt == null
-                      ? limitedHandler.apply(update)
-                      : writeAttempt.runHandler(update, limitedHandler);
-              if (canStartTasks && call.getPollersCount() > 0) {
-                startedTasks.addAll(getTaskStarter().startTasks(update, call.getPollersList()));
-              }
-              return result;
-            });
-  }
-
-  private <R> R runHandler(WorkflowTransaction update, Function<WorkflowTransaction, R> handler) {
-    try {
-      return handler.apply(update);
-    } catch (ApiException error) {
-      if (error.getCode() == Code.NOT_FOUND) {
-        WorkflowState state = update.getDecision().getParentState();
-        notFoundContext =
-            new NotFoundContext(
-                state.getTipId(),
-                getPartition().getLagWindows().listAwaitedVersions(key.namespaceId()),
-                !Runs.isOpen(state.getRun()) && update.mayHavePendingInputs());
-      }
-      throw error;
-    }
+    return request.updateWorkflow(
+        inputIds,
+        update -> {
+          confirmationWait = update.getConfirmationWait();
+          R result =
+              writeAttempt == null
+                  ? limitedHandler.apply(update)
+                  : writeAttempt.runHandler(update, limitedHandler);
+          if (canStartTasks && call.getPollersCount() > 0) {
+            startedTasks.addAll(getTaskStarter().startTasks(update, call.getPollersList()));
+          }
+          return result;
+        });
   }
 
   /** Like {@link #updateWorkflow}, for a handler that needs only the decision. */
@@ -218,29 +204,31 @@ public final class LeaderCall {
             : run.getStandaloneActivity().getLastState().getAttributes().getActivityType();
   }
 
-  /** Runs {@code handler} as an attempt of the client's write {@code request}. */
-  <R> CompletableFuture<R> runWrite(Message request, Supplier<CompletableFuture<R>> handler) {
-    writeAttempt = new WriteAttempt(leader, call, key, request);
-    return leader.refusals().runAfterLoad(handler);
+  /** Runs {@code handler} as an attempt of the client's write {@code message}. */
+  <R> CompletableFuture<R> serveWrite(
+      Message message, Supplier<CompletableFuture<R>> handler, Supplier<R> stopResponse) {
+    writeAttempt = new WriteAttempt(leader, call, key, message);
+    return leader.refusals().runAfterLoad(() -> request.serveWrite(handler, stopResponse));
   }
 
-  @Nullable NotFoundContext findNotFoundContext() {
-    return notFoundContext;
+  <R> CompletableFuture<R> serveConfirmedRead(Supplier<CompletableFuture<R>> handler) {
+    return request.serveConfirmedRead(handler);
   }
 
-  @Nullable TransitionId findRefusedTipId() {
-    return writeAttempt == null ? null : writeAttempt.findRefusedTipId();
+  /** See {@link WorkflowRequest#setObservedTip}. */
+  public void setObservedTip(TransitionId tipId) {
+    request.setObservedTip(tipId);
+  }
+
+  /** See {@link WorkflowRequest#findUnreconciledTipId}. */
+  @Nullable TransitionId findUnreconciledTipId() {
+    return request.findUnreconciledTipId();
   }
 
   CompletableFuture<WorkflowReply> handleFailure(Throwable failure) {
     return writeAttempt == null
         ? CompletableFuture.failedFuture(failure)
         : writeAttempt.handleFailure(failure);
-  }
-
-  /** Returns whether a schedule or a batch operation makes the call. */
-  boolean isServerCall() {
-    return call.getIsServerCall();
   }
 
   /** Returns null unless the source run is closed. The type is empty for a workflow. */

@@ -9,7 +9,6 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.state.Fingerprints;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RefusalSlot;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
@@ -47,14 +46,6 @@ final class RefusalTable {
   RefusalTable(LeaderSession session, NodeClock clock) {
     this.session = session;
     this.clock = clock;
-  }
-
-  /** Returns whether {@code failure} tells a client that its request has had no effect. */
-  static boolean isRefusal(Throwable failure) {
-    return switch (ApiException.fromFailure(failure).getCode()) {
-      case NOT_FOUND, ALREADY_EXISTS, FAILED_PRECONDITION, INVALID_ARGUMENT -> true;
-      default -> false;
-    };
   }
 
   /** Runs {@code call}, which can use the other methods, once the stored rows have been read. */

@@ -11,7 +11,6 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,12 +31,7 @@ final class StoredRequests {
   /** Fails with {@code failure}, unless that refuses a write which an earlier attempt stored. */
   <R> CompletableFuture<R> checkRefusal(LeaderCall call, Message request, Throwable failure) {
     ApiException error = ApiException.fromFailure(failure);
-    // A signal on a losing branch is re-injected even if the winning branch has no open run.
-    boolean isRefusal =
-        error.hasDetail(NamespaceNotActiveFailure.class)
-            || (error.getCode() == Code.NOT_FOUND
-                && request instanceof SignalWorkflowExecutionRequest);
-    if (!isRefusal) {
+    if (!error.hasDetail(NamespaceNotActiveFailure.class)) {
       return failedFuture(failure);
     }
     return call.getPartition()

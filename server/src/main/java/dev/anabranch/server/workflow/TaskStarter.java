@@ -60,6 +60,7 @@ final class TaskStarter {
   private final QueryRegistry queries;
   private final WorkerCachePolicy cachePolicy;
   private final MultiSiteDispatcher multiSiteDispatcher;
+  private final DispatchBarrier barrier;
   private final AncestorGate ancestorGate;
   private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
@@ -68,12 +69,14 @@ final class TaskStarter {
       Matcher matcher,
       QueryRegistry queries,
       WorkerCachePolicy cachePolicy,
+      DispatchBarrier barrier,
       MultiSiteDispatcher multiSiteDispatcher,
       AncestorGate ancestorGate) {
     this.partition = partition;
     this.matcher = matcher;
     this.queries = queries;
     this.cachePolicy = cachePolicy;
+    this.barrier = barrier;
     this.multiSiteDispatcher = multiSiteDispatcher;
     this.ancestorGate = ancestorGate;
   }
@@ -96,6 +99,7 @@ final class TaskStarter {
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
       if (multiSiteDispatcher.mustWait(update, task)
+          || DispatchBarrier.findAwaitedId(update, task) != null
           || ancestorGate.mustWait(update.getDecision())) {
         continue;
       }
@@ -141,7 +145,10 @@ final class TaskStarter {
     List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
     List<DispatchableTask> tasks = listTasks(update);
     // These tasks travel in the call's reply, which must not wait for a second site.
-    tasks.removeIf(task -> MultiSiteDispatcher.isMultiSite(update, task));
+    tasks.removeIf(
+        task ->
+            MultiSiteDispatcher.isMultiSite(update, task)
+                || DispatchBarrier.findAwaitedId(update, task) != null);
     for (Poller poller : pollers) {
       QueueKey queue = QueueKey.fromProto(poller.getQueue());
       int index = Runs.findIndex(tasks, task -> selectQueue(update, task).equals(queue));
@@ -164,6 +171,11 @@ final class TaskStarter {
                 candidate.type() == queue.getType()
                     && candidate.scheduledEventId() == hint.getScheduledEventId()
                     && candidate.taskQueue().equals(hint.getNormalQueue()));
+    TransitionId awaitedId = task == null ? null : DispatchBarrier.findAwaitedId(update, task);
+    if (task != null && awaitedId != null) {
+      barrier.deferTask(update, task, awaitedId);
+      return completedFuture(StartedTasks.NONE);
+    }
     if (task != null && multiSiteDispatcher.mustWait(update, task)) {
       multiSiteDispatcher.deferTask(QueueKey.fromProto(queue), hint);
       return completedFuture(StartedTasks.NONE);

@@ -1,20 +1,24 @@
 package dev.anabranch.server.workflow;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.MessageElements;
 import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.WriteLease;
-import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import dev.anabranch.server.request.RequestDurability;
+import dev.anabranch.server.request.RequestPolicy;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,7 +35,7 @@ public final class WorkflowEndpoint {
   private final AtomicLong largeRequestBytes = new AtomicLong();
   private final AtomicLong largeLongPollBytes = new AtomicLong();
   private final LeaderEndpoint<WorkflowLeader> endpoint;
-  private final LagWindowErrors lagWindowErrors;
+  private final NodeClock clock;
   private final BranchVerifier branchVerifier;
   private final StoredRequests storedRequests;
 
@@ -44,7 +48,7 @@ public final class WorkflowEndpoint {
       Topology topology) {
     branchVerifier = new BranchVerifier(groupRouter, directory);
     storedRequests = new StoredRequests(topology.getLocalNode().site(), directory);
-    lagWindowErrors = new LagWindowErrors(directory, runtime.getClock());
+    clock = runtime.getClock();
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
     AtomicInteger waitingPartitionCount = new AtomicInteger();
     runtime
@@ -94,26 +98,16 @@ public final class WorkflowEndpoint {
       WorkflowMethod<Q, R> method, BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
     endpoint.register(
         method.peerMethod(),
-        (leader, envelope) -> {
-          LeaderCall call = new LeaderCall(leader, envelope);
-          CompletableFuture<R> response =
-              admitCall(call, method, envelope, () -> serveCall(call, method, envelope, handler));
-          if (!method.isTaskResult()) {
-            response =
-                response.exceptionallyCompose(
-                    failure ->
-                        CompletableFuture.failedFuture(
-                            lagWindowErrors.addLagWindow(call, failure)));
-          }
-          return response.thenCompose(call::buildReply).exceptionallyCompose(call::handleFailure);
-        });
+        (leader, envelope) ->
+            admitCall(
+                leader, method, envelope, () -> serveCall(leader, method, envelope, handler)));
   }
 
-  private <R> CompletableFuture<R> admitCall(
-      LeaderCall call,
+  private CompletableFuture<WorkflowReply> admitCall(
+      WorkflowLeader leader,
       WorkflowMethod<?, ?> method,
       WorkflowCall envelope,
-      Supplier<CompletableFuture<R>> handler) {
+      Supplier<CompletableFuture<WorkflowReply>> handler) {
     long elementCount =
         MessageElements.countRequestElements(method.requestParser(), envelope.getRequest());
     long requestBytes =
@@ -124,11 +118,12 @@ public final class WorkflowEndpoint {
       Errors.requireBelowLimit(
           "bytes of requests at this node's partitions", totalBytes.get(), MAX_LARGE_REQUEST_BYTES);
     }
-    CompletableFuture<R> response =
-        call.getPartition()
+    CompletableFuture<WorkflowReply> response =
+        leader
+            .partition()
             .getLoadQueue()
             .submitCall(
-                call.getKey(),
+                new WorkflowKey(envelope.getNamespaceId(), envelope.getWorkflowId()),
                 method.kind() == CallKind.CLIENT_WRITE,
                 envelope.getTimeoutMillis(),
                 handler);
@@ -139,38 +134,44 @@ public final class WorkflowEndpoint {
     return response;
   }
 
-  private <Q extends Message, R extends Message> CompletableFuture<R> serveCall(
-      LeaderCall call,
+  private <Q extends Message, R extends Message> CompletableFuture<WorkflowReply> serveCall(
+      WorkflowLeader leader,
       WorkflowMethod<Q, R> method,
       WorkflowCall envelope,
       BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
     Q request = method.parseRequest(envelope);
-    WriteLease lease = call.getPartition().getWriteLease();
+    RequestPolicy policy = method.policySelector().apply(request);
+    boolean isWrite = method.kind() == CallKind.CLIENT_WRITE;
+    if (isWrite && envelope.getIsServerCall()) {
+      // A job records the reply, and never repeats the call.
+      policy = policy.withDurability(RequestDurability.CONFIRMED);
+    }
+    LeaderCall call = new LeaderCall(leader, envelope, policy, clock);
     Supplier<CompletableFuture<R>> operation =
         () ->
             envelope.getRequiresWritable()
-                ? lease
+                ? leader
+                    .partition()
+                    .getWriteLease()
                     .awaitWritable(envelope.getNamespaceId())
                     .thenCompose(_ -> handler.apply(call, request))
                 : handler.apply(call, request);
-    CompletableFuture<R> response =
-        method.kind() == CallKind.CLIENT_WRITE
-            ? call.runWrite(request, operation)
-                .exceptionallyCompose(
-                    failure -> storedRequests.checkRefusal(call, request, failure))
-                .exceptionallyCompose(
-                    failure ->
-                        new StrandedRequest(call, request, lagWindowErrors).checkRefusal(failure))
-            : operation.get();
-    if (request instanceof PollWorkflowExecutionUpdateRequest) {
+    CompletableFuture<R> response;
+    if (isWrite) {
       response =
-          response.exceptionallyCompose(
-              failure -> new StrandedRequest(call, request, lagWindowErrors).checkPoll(failure));
+          call.serveWrite(request, operation, () -> method.parseResponse(ByteString.EMPTY))
+              .exceptionallyCompose(failure -> storedRequests.checkRefusal(call, request, failure));
+    } else if (policy.durability() == RequestDurability.CONFIRMED) {
+      response = call.serveConfirmedRead(operation);
+    } else if (method.isTaskResult()) {
+      response = operation.get();
+    } else {
+      response =
+          operation
+              .get()
+              .exceptionallyCompose(failure -> LagWindowErrors.explainReadFailure(call, failure))
+              .thenCompose(result -> branchVerifier.verifyResponse(call, result));
     }
-    return response.thenCompose(result -> branchVerifier.verifyResponse(call, result));
-  }
-
-  LagWindowErrors getLagWindowErrors() {
-    return lagWindowErrors;
+    return response.thenCompose(call::buildReply).exceptionallyCompose(call::handleFailure);
   }
 }

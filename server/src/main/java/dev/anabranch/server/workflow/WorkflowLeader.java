@@ -43,6 +43,7 @@ record WorkflowLeader(
             matcher,
             queries,
             cachePolicy,
+            new DispatchBarrier(partition, backlog),
             dispatcher,
             new AncestorGate(partition, backlog, gateServices));
     partition.addStateListener(backlog);

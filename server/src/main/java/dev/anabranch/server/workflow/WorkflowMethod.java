@@ -12,21 +12,44 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.server.request.RequestPolicy;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.function.Function;
 
 /**
  * A call that the leader of one workflow's partition serves. A node repeats it after an unknown
  * outcome, so its handler must not apply the same request twice.
  *
  * @param maxWait how long the handler can wait for something to happen; zero unless a long poll
+ * @param policySelector returns the durability, the target and the ID of a request
  */
 public record WorkflowMethod<Q extends Message, R extends Message>(
     PeerMethod<WorkflowCall, WorkflowReply> peerMethod,
     CallKind kind,
     Duration maxWait,
     Parser<Q> requestParser,
-    Parser<R> responseParser) {
+    Parser<R> responseParser,
+    Function<Q, RequestPolicy> policySelector) {
+
+  /** A client's write is a control operation, unless {@link #withPolicy} says otherwise. */
+  public WorkflowMethod(
+      PeerMethod<WorkflowCall, WorkflowReply> peerMethod,
+      CallKind kind,
+      Duration maxWait,
+      Parser<Q> requestParser,
+      Parser<R> responseParser) {
+    this(
+        peerMethod,
+        kind,
+        maxWait,
+        requestParser,
+        responseParser,
+        _ ->
+            kind == CallKind.CLIENT_WRITE
+                ? RequestPolicy.CONTROL_OPERATION
+                : RequestPolicy.SINGLE_SITE);
+  }
 
   /** Declares the partition-side counterpart of a gRPC method, with the same message types. */
   public static <Q extends Message, R extends Message> WorkflowMethod<Q, R> forGrpcMethod(
@@ -46,11 +69,18 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
   }
 
   public WorkflowMethod<Q, R> withMaxWait(Duration newMaxWait) {
-    return new WorkflowMethod<>(peerMethod, kind, newMaxWait, requestParser, responseParser);
+    return new WorkflowMethod<>(
+        peerMethod, kind, newMaxWait, requestParser, responseParser, policySelector);
   }
 
   public WorkflowMethod<Q, R> withKind(CallKind newKind) {
-    return new WorkflowMethod<>(peerMethod, newKind, maxWait, requestParser, responseParser);
+    return new WorkflowMethod<>(
+        peerMethod, newKind, maxWait, requestParser, responseParser, policySelector);
+  }
+
+  public WorkflowMethod<Q, R> withPolicy(Function<Q, RequestPolicy> newPolicySelector) {
+    return new WorkflowMethod<>(
+        peerMethod, kind, maxWait, requestParser, responseParser, newPolicySelector);
   }
 
   public boolean isLongPoll() {

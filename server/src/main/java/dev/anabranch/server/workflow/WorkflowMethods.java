@@ -5,6 +5,10 @@ import static dev.anabranch.server.workflow.CallKind.READ;
 import static dev.anabranch.server.workflow.CallKind.RELAYED;
 import static dev.anabranch.server.workflow.WorkflowMethod.forGrpcMethod;
 
+import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.signal.SignalWithStartRequests;
+import dev.anabranch.server.request.RequestPolicy;
+import dev.anabranch.server.request.RunSelector;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
@@ -47,27 +51,59 @@ import java.time.Duration;
 /** The Temporal calls that partition leaders serve. */
 public final class WorkflowMethods {
   public static final WorkflowMethod<StartWorkflowExecutionRequest, StartWorkflowExecutionResponse>
-      START = forGrpcMethod(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), CLIENT_WRITE);
+      START =
+          forGrpcMethod(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), CLIENT_WRITE)
+              .withPolicy(
+                  request ->
+                      StartHandler.terminatesOpenRun(request)
+                          ? RequestPolicy.REPLACING_START
+                          : RequestPolicy.SINGLE_SITE);
   public static final WorkflowMethod<
           SignalWorkflowExecutionRequest, SignalWorkflowExecutionResponse>
-      SIGNAL = forGrpcMethod(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), CLIENT_WRITE);
+      SIGNAL =
+          forGrpcMethod(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), CLIENT_WRITE)
+              .withPolicy(
+                  request ->
+                      RequestPolicy.forSignal(
+                          new RunSelector(request.getWorkflowExecution(), ""),
+                          request.getRequestId()));
   public static final WorkflowMethod<
           SignalWithStartWorkflowExecutionRequest, SignalWithStartWorkflowExecutionResponse>
       SIGNAL_WITH_START =
           forGrpcMethod(
-              WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(), CLIENT_WRITE);
+                  WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(), CLIENT_WRITE)
+              .withPolicy(
+                  request ->
+                      StartHandler.terminatesOpenRun(
+                              SignalWithStartRequests.toStartRequest(request))
+                          ? RequestPolicy.REPLACING_START
+                          : RequestPolicy.forSignal(
+                              RunSelector.CURRENT_RUN, request.getRequestId()));
   public static final WorkflowMethod<
           RequestCancelWorkflowExecutionRequest, RequestCancelWorkflowExecutionResponse>
       REQUEST_CANCEL =
-          forGrpcMethod(
-              WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(), CLIENT_WRITE);
+          forGrpcMethod(WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(), CLIENT_WRITE)
+              .withPolicy(
+                  request ->
+                      RequestPolicy.forStop(
+                          new RunSelector(
+                              request.getWorkflowExecution(), request.getFirstExecutionRunId())));
   public static final WorkflowMethod<
           TerminateWorkflowExecutionRequest, TerminateWorkflowExecutionResponse>
       TERMINATE =
-          forGrpcMethod(WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(), CLIENT_WRITE);
+          forGrpcMethod(WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(), CLIENT_WRITE)
+              .withPolicy(
+                  request ->
+                      RequestPolicy.forStop(
+                          new RunSelector(
+                              request.getWorkflowExecution(), request.getFirstExecutionRunId())));
   public static final WorkflowMethod<
           DeleteWorkflowExecutionRequest, DeleteWorkflowExecutionResponse>
-      DELETE = forGrpcMethod(WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(), CLIENT_WRITE);
+      DELETE =
+          forGrpcMethod(WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(), CLIENT_WRITE)
+              .withPolicy(
+                  request ->
+                      RequestPolicy.forStop(new RunSelector(request.getWorkflowExecution(), "")));
   public static final WorkflowMethod<
           DescribeWorkflowExecutionRequest, DescribeWorkflowExecutionResponse>
       DESCRIBE = forGrpcMethod(WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(), READ);

@@ -123,7 +123,8 @@ final class WorkflowTaskHandlers {
     if (!call.isRelayed() && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
       update.salvageSteps();
       for (long eventId : completion.eagerActivityEventIds()) {
-        if (canStartEagerly(call, update.getDecision(), eventId, versionId)) {
+        if (DispatchBarrier.findAwaitedId(update, eventId) == null
+            && canStartEagerly(call, update.getDecision(), eventId, versionId)) {
           ActivityTaskHandler.startAttempt(
                   update.getDecision(), eventId, request.getIdentity(), call.getCallId())
               .ifPresent(response::addActivityTasks);

@@ -8,12 +8,11 @@ import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
-import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.request.WorkflowRequest;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one attempt of a client's write against the {@link RefusalTable}, and records its refusal.
@@ -25,7 +24,7 @@ final class WriteAttempt {
   private final Message request;
   private boolean isAdmitted;
   private long unprobedRefusalId;
-  private @Nullable TransitionId refusedTipId;
+  private boolean isRefusalRecorded;
 
   WriteAttempt(WorkflowLeader leader, WorkflowCall call, WorkflowKey key, Message request) {
     this.leader = leader;
@@ -42,8 +41,8 @@ final class WriteAttempt {
     try {
       result = handler.apply(update);
     } catch (ApiException error) {
-      if (RefusalTable.isRefusal(error)) {
-        refusedTipId = update.getDecision().getParentState().getTipId();
+      if (WorkflowRequest.isRefusal(error)) {
+        isRefusalRecorded = true;
         leader.refusals().recordRefusal(key, request, call.getCallId());
       }
       throw error;
@@ -73,17 +72,12 @@ final class WriteAttempt {
             | 1;
   }
 
-  /** Returns the tip on which a decision refused the request, if one did. */
-  @Nullable TransitionId findRefusedTipId() {
-    return refusedTipId;
-  }
-
   /** Asks the calling node for a probe, or fails with {@code failure} once a refusal is durable. */
   CompletableFuture<WorkflowReply> handleFailure(Throwable failure) {
     if (unprobedRefusalId != 0) {
       return completedFuture(WorkflowReply.newBuilder().setRefusalId(unprobedRefusalId).build());
     }
-    if (refusedTipId != null || !RefusalTable.isRefusal(failure)) {
+    if (isRefusalRecorded || !WorkflowRequest.isRefusal(failure)) {
       return CompletableFuture.failedFuture(failure);
     }
     leader.refusals().recordRefusal(key, request, call.getCallId());
