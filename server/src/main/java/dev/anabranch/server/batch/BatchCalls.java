@@ -8,6 +8,7 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.job.JobIntents;
 import dev.anabranch.server.job.JobLister;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
@@ -68,8 +69,8 @@ public final class BatchCalls {
                 .thenApply(BatchJobs::describeBatch));
   }
 
-  public JobStep createStep(NodeRuntime runtime) {
-    return new BatchStep(calls, lister, inspector, runtime);
+  public JobStep createStep(JobIntents intents, NodeRuntime runtime) {
+    return new BatchStep(calls, lister, inspector, intents, runtime);
   }
 
   public void registerCalls(ApiDispatcher api) {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.batch;
 
+import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_FAILED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_RUNNING;
 
@@ -14,10 +15,7 @@ import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.JobDefinition;
 import dev.anabranch.protocol.job.JobProgress;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.job.Job;
-import dev.anabranch.server.job.JobInputs;
 import dev.anabranch.server.job.JobRuns;
 import dev.anabranch.server.job.JobType;
 import io.temporal.api.batch.v1.BatchOperationInfo;
@@ -30,6 +28,11 @@ import io.temporal.api.workflowservice.v1.StopBatchOperationResponse;
 /** Stores batch operations as jobs, and describes them. */
 public final class BatchJobs {
   private static final String STOP_FIELD = "AnabranchBatchStop";
+
+  /** Temporal's description has no other field for it. */
+  private static final String LAG_WINDOW_NOTE =
+      " [Ran in an open lag window. The workflows whose start the failover stranded are processed"
+          + " once the old site has returned or is retired, unless the batch is stopped.]";
 
   private BatchJobs() {}
 
@@ -79,32 +82,15 @@ public final class BatchJobs {
   static StopBatchOperationResponse stopBatch(Decision decision, boolean isRetry) {
     Job job = loadJob(decision.getRun());
     if (decision.hasOpenRun()) {
-      saveStop(decision, job);
-      JobInputs.appendInput(decision, getStopId(job), STOP_FIELD, ByteString.EMPTY);
+      BatchProgress stopped =
+          job.progress().getBatch().toBuilder().setState(BATCH_OPERATION_STATE_FAILED).build();
+      saveBatch(decision, job.definition(), stopped, 0);
+      String inputId = InputIds.forBatchStop(job.definition().getCreationRequestId());
+      JobRuns.recordRequest(decision, inputId, STOP_FIELD, ByteString.EMPTY);
     } else if (!isRetry) {
       throw Errors.createNotFound("The batch operation has already ended.");
     }
     return StopBatchOperationResponse.getDefaultInstance();
-  }
-
-  /** Applies a stop that only losing branches have. It is dropped if its job has ended. */
-  public static InputDisposition reinjectStop(Decision decision, WorkflowInput input) {
-    Job job = Job.findInOpenRun(decision.getRun());
-    if (job == null || !getStopId(job).equals(input.getReceipt().getInputId())) {
-      return JobInputs.appendReceipt(decision, input, false);
-    }
-    saveStop(decision, job);
-    return JobInputs.appendReceipt(decision, input, true);
-  }
-
-  private static String getStopId(Job job) {
-    return InputIds.forBatchStop(job.definition().getCreationRequestId());
-  }
-
-  private static void saveStop(Decision decision, Job job) {
-    BatchProgress stopped =
-        job.progress().getBatch().toBuilder().setState(BATCH_OPERATION_STATE_FAILED).build();
-    saveBatch(decision, job.definition(), stopped, 0);
   }
 
   /** Stores the job with its next step at {@code wakeTimeMillis}, or closes it if it has ended. */
@@ -180,7 +166,12 @@ public final class BatchJobs {
             .setCompleteOperationCount(progress.getCompletedCount())
             .setFailureOperationCount(progress.getFailedCount())
             .setIdentity(BatchOperations.getIdentity(batch))
-            .setReason(batch.getReason())
+            .setReason(
+                batch.getReason()
+                    + (progress.getIsRereading()
+                            && progress.getState() != BATCH_OPERATION_STATE_COMPLETED
+                        ? LAG_WINDOW_NOTE
+                        : ""))
             .setQuery(batch.getVisibilityQuery());
     return (info.hasCloseTime() ? response.setCloseTime(info.getCloseTime()) : response).build();
   }

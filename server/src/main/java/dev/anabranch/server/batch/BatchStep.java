@@ -34,7 +34,11 @@ import org.slf4j.LoggerFactory;
  * calls, beside their own page.
  */
 record BatchStep(
-    ServerCalls calls, ChainLister lister, TargetInspector inspector, NodeRuntime runtime)
+    ServerCalls calls,
+    ChainLister lister,
+    TargetInspector inspector,
+    JobIntents intents,
+    NodeRuntime runtime)
     implements JobStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchStep.class);
 
@@ -67,8 +71,7 @@ record BatchStep(
     return readPage(job, calls.getNamespaceName(key.namespaceId()))
         .thenComposeAsync(
             progress ->
-                JobIntents.commitIntent(
-                    partition, key, decision -> savePage(decision, job, progress)),
+                intents.commitIntent(partition, key, decision -> savePage(decision, job, progress)),
             partition.getSession().getLoop())
         .thenApply(BatchJobs::loadOpenJob);
   }
@@ -129,7 +132,11 @@ record BatchStep(
                     index ->
                         index >= earlierCount || (index + offset) % earlierCount < pageSize
                             ? new TargetCall(
-                                    calls, inspector, job, progress.getPendingTargets(index))
+                                    calls,
+                                    inspector,
+                                    intents,
+                                    job,
+                                    progress.getPendingTargets(index))
                                 .applyOperation()
                             : completedFuture(TargetCall.Outcome.UNANSWERED))
                 .toList())

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.protocol.job.TargetStatus;
 import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobIntents;
 import dev.anabranch.server.job.ServerCalls;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
@@ -21,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
  * workflow, so a repetition has no second effect. The call is answered once its effect is
  * confirmed.
  */
-record TargetCall(ServerCalls calls, TargetInspector inspector, Job job, BatchTarget target) {
+record TargetCall(
+    ServerCalls calls, TargetInspector inspector, JobIntents intents, Job job, BatchTarget target) {
   enum Outcome {
     COMPLETED,
     FAILED,
@@ -46,7 +48,7 @@ record TargetCall(ServerCalls calls, TargetInspector inspector, Job job, BatchTa
             || batch.hasCancellationOperation()
             || batch.hasDeletionOperation();
     if (status.getIsLaterChain() && target.getExecution().getRunId().isEmpty()) {
-      return completedFuture(Outcome.COMPLETED);
+      return confirmAbsence();
     }
     if (isStop && status.getMayBeOpened()) {
       // A stop without a run ID leaves a marker, so that no earlier request opens a run.
@@ -60,9 +62,15 @@ record TargetCall(ServerCalls calls, TargetInspector inspector, Job job, BatchTa
         status.getIsReplaced()
             && batch.hasResetOperation()
             && !batch.getVisibilityQuery().isEmpty();
-    return status.hasRun() && !endsOtherRun
-        ? callWorkflow(status.getRun())
-        : completedFuture(Outcome.COMPLETED);
+    return status.hasRun() && !endsOtherRun ? callWorkflow(status.getRun()) : confirmAbsence();
+  }
+
+  /** An earlier call can have ended the run, without a confirmation. */
+  private CompletableFuture<Outcome> confirmAbsence() {
+    return intents
+        .confirmWorkflow(
+            job.definition().getBatch().getNamespace(), target.getExecution().getWorkflowId())
+        .thenApply(_ -> Outcome.COMPLETED);
   }
 
   private CompletableFuture<Outcome> callWorkflow(BatchTarget run) {

@@ -34,16 +34,6 @@ public record Job(JobDefinition definition, JobProgress progress) {
     }
   }
 
-  /** Returns the progress in {@code memo}, which can be an upsert without one. */
-  public static JobProgress parseProgress(Memo memo) {
-    Payload progress = memo.getFieldsOrDefault(PROGRESS_FIELD, Payload.getDefaultInstance());
-    try {
-      return JobProgress.parseFrom(progress.getData());
-    } catch (InvalidProtocolBufferException malformed) {
-      return JobProgress.getDefaultInstance();
-    }
-  }
-
   /** Returns the job of {@code run}, or null if the run is closed or is not a job. */
   public static @Nullable Job findInOpenRun(RunState run) {
     return Runs.isOpen(run) ? findInRun(run) : null;

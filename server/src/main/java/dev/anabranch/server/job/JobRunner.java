@@ -1,5 +1,8 @@
 package dev.anabranch.server.job;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
@@ -13,12 +16,11 @@ import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -34,7 +36,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class JobRunner implements GroupLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobRunner.class);
-  private static final int MAX_RUNNING_STEP_COUNT = 8;
+
+  /** For each namespace, because its steps wait for its standby sites. */
+  private static final int MAX_RUNNING_STEP_COUNT = 32;
 
   /** The delay after a step that failed or left the wake time unchanged. */
   private static final long POLL_INTERVAL_MILLIS = 1_000;
@@ -51,7 +55,12 @@ public final class JobRunner implements GroupLeader {
   private final NavigableSet<QueuedStep> queue =
       new TreeSet<>(
           Comparator.comparingLong(QueuedStep::timeMillis).thenComparing(QueuedStep::key));
-  private final Set<WorkflowKey> runningJobs = new HashSet<>();
+  private final Multimap<String, WorkflowKey> runningJobsByNamespaceId = HashMultimap.create();
+
+  /** The jobs that became due while their namespace was at its limit, in that order. */
+  private final Multimap<String, WorkflowKey> waitingJobsByNamespaceId =
+      LinkedHashMultimap.create();
+
   private @Nullable ScheduledTask timer;
 
   public JobRunner(Partition partition, NodeClock clock, Function<JobType, JobStep> steps) {
@@ -114,12 +123,13 @@ public final class JobRunner implements GroupLeader {
 
   /** Replaces the job's queued step by one at its wake time, but not before {@code minMillis}. */
   private void queueStep(WorkflowKey key, long minMillis) {
+    waitingJobsByNamespaceId.remove(key.namespaceId(), key);
     QueuedStep previous = queuedStepsByJob.remove(key);
     if (previous != null) {
       queue.remove(previous);
     }
     WakeTime wakeTime = wakeTimesByJob.get(key);
-    if (wakeTime != null && !runningJobs.contains(key)) {
+    if (wakeTime != null && !runningJobsByNamespaceId.containsEntry(key.namespaceId(), key)) {
       long wakeTimeMillis =
           wakeTime.isPolling()
               ? Math.min(wakeTime.millis(), clock.getWallClockMillis() + POLL_INTERVAL_MILLIS)
@@ -136,7 +146,7 @@ public final class JobRunner implements GroupLeader {
       timer.cancel();
       timer = null;
     }
-    if (!queue.isEmpty() && runningJobs.size() < MAX_RUNNING_STEP_COUNT) {
+    if (!queue.isEmpty()) {
       long delayMillis = queue.first().timeMillis() - clock.getWallClockMillis();
       timer =
           loop.schedule(
@@ -146,21 +156,31 @@ public final class JobRunner implements GroupLeader {
   }
 
   private void startDueSteps() {
-    while (!queue.isEmpty()
-        && runningJobs.size() < MAX_RUNNING_STEP_COUNT
-        && queue.first().timeMillis() <= clock.getWallClockMillis()) {
+    while (!queue.isEmpty() && queue.first().timeMillis() <= clock.getWallClockMillis()) {
+
       WorkflowKey key = queue.removeFirst().key();
       queuedStepsByJob.remove(key);
-      // Otherwise the job is queued again when its namespace becomes writable.
-      if (partition.getWriteLease().isWritable(key.namespaceId())) {
-        startStep(key);
-      }
+      waitingJobsByNamespaceId.put(key.namespaceId(), key);
+      startWaitingSteps(key.namespaceId());
     }
     resetTimer();
   }
 
+  private void startWaitingSteps(String namespaceId) {
+    Collection<WorkflowKey> waitingJobs = waitingJobsByNamespaceId.get(namespaceId);
+    while (!waitingJobs.isEmpty()
+        && runningJobsByNamespaceId.get(namespaceId).size() < MAX_RUNNING_STEP_COUNT) {
+      WorkflowKey key = waitingJobs.iterator().next();
+      waitingJobs.remove(key);
+      // Otherwise the job is queued again when its namespace becomes writable.
+      if (partition.getWriteLease().isWritable(namespaceId)) {
+        startStep(key);
+      }
+    }
+  }
+
   private void startStep(WorkflowKey key) {
-    runningJobs.add(key);
+    runningJobsByNamespaceId.put(key.namespaceId(), key);
     WakeTime wakeTime = wakeTimesByJob.get(key);
     boolean isDue = wakeTime == null || wakeTime.millis() <= clock.getWallClockMillis();
     JobStep step = steps.apply(Objects.requireNonNull(JobType.findByWorkflowId(key.workflowId())));
@@ -177,7 +197,7 @@ public final class JobRunner implements GroupLeader {
   /** {@code dueWakeTime} is null after a poll, which must not delay the step that follows it. */
   private void finishStep(
       WorkflowKey key, @Nullable WakeTime dueWakeTime, @Nullable Throwable failure) {
-    runningJobs.remove(key);
+    runningJobsByNamespaceId.remove(key.namespaceId(), key);
     if (failure != null && failure.getCause() instanceof ApiException error) {
       LOGGER.debug("A step of job {} failed: {}", key, error.getMessage());
     } else if (failure != null) {
@@ -187,6 +207,7 @@ public final class JobRunner implements GroupLeader {
     boolean madeProgress =
         dueWakeTime == null || (failure == null && !dueWakeTime.equals(wakeTimesByJob.get(key)));
     queueStep(key, madeProgress ? 0 : clock.getWallClockMillis() + POLL_INTERVAL_MILLIS);
+    startWaitingSteps(key.namespaceId());
   }
 
   private record QueuedStep(long timeMillis, WorkflowKey key) {}

@@ -1,6 +1,5 @@
 package dev.anabranch.server.job;
 
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD;
@@ -14,11 +13,14 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import io.temporal.api.common.v1.Memo;
+import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.common.v1.WorkflowType;
-import io.temporal.api.history.v1.UpsertWorkflowSearchAttributesEventAttributes;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionCompletedEventAttributes;
 import io.temporal.api.history.v1.WorkflowPropertiesModifiedEventAttributes;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
@@ -31,7 +33,6 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 public final class JobRuns {
   private static final long MAX_EVENT_COUNT = 1_000;
   private static final long MAX_HISTORY_BYTES = 8L * 1024 * 1024;
-  private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
 
   private JobRuns() {}
 
@@ -51,9 +52,6 @@ public final class JobRuns {
                 SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_KEYWORD, type.getDivision()))
             .build();
     Job storedJob = Job.findInOpenRun(decision.getRun());
-    if (storedJob != null) {
-      upsertSearchAttributes(decision, attributes);
-    }
     RunState run = decision.getRun();
     if (!Runs.isOpen(run)) {
       startRun(decision, type, job, attributes);
@@ -66,6 +64,23 @@ public final class JobRuns {
     } else {
       upsertMemo(decision, job.createMemo(storedJob));
     }
+  }
+
+  /**
+   * Records a client's change as the input {@code inputId}, with {@code data} in the memo field
+   * {@code field}. A retry finds it, and so does the report of dropped inputs.
+   */
+  public static void recordRequest(
+      Decision decision, String inputId, String field, ByteString data) {
+    HistoryEvent.Builder event = decision.createEvent(EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED);
+    event
+        .getWorkflowPropertiesModifiedEventAttributesBuilder()
+        .getUpsertedMemoBuilder()
+        .putFields(field, Payload.newBuilder().setData(data).build());
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(event)
+            .setInput(InputReceipt.newBuilder().setInputId(inputId)));
   }
 
   /** Closes the job's run with the status {@code Completed}, which a replaced run never has. */
@@ -93,34 +108,6 @@ public final class JobRuns {
             .setMemo(job.createMemo(null))
             .setSearchAttributes(attributes)
             .build());
-  }
-
-  /**
-   * Keeps the run, whose start time is the job's sort key in a paged list. An upsert cannot store a
-   * null value or an empty list, so the run's attributes can still differ from {@code attributes}.
-   */
-  private static void upsertSearchAttributes(Decision decision, SearchAttributes attributes) {
-    SearchAttributes stored = decision.getRun().getSearchAttributes();
-    if (stored.equals(attributes)) {
-      return;
-    }
-    SearchAttributes.Builder upserted = attributes.toBuilder();
-    stored
-        .getIndexedFieldsMap()
-        .forEach(
-            (name, value) -> {
-              if (!attributes.containsIndexedFields(name)) {
-                upserted.putIndexedFields(name, value.toBuilder().setData(JSON_NULL).build());
-              } else if (attributes.getIndexedFieldsOrThrow(name).equals(value)) {
-                upserted.removeIndexedFields(name);
-              }
-            });
-    decision.appendEvent(
-        decision
-            .createEvent(EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES)
-            .setUpsertWorkflowSearchAttributesEventAttributes(
-                UpsertWorkflowSearchAttributesEventAttributes.newBuilder()
-                    .setSearchAttributes(upserted)));
   }
 
   private static void upsertMemo(Decision decision, Memo changedFields) {

@@ -11,7 +11,7 @@ public interface JobStep {
    * Does a bounded part of the job's work and stores its progress. Called on the partition's loop.
    *
    * <p>A step can be repeated from any point, at any site. Each call that changes a workflow must
-   * therefore be idempotent, and must follow a transition of the job at the current version (R4).
+   * therefore be idempotent, and must follow {@link JobIntents#commitIntent}.
    */
   CompletableFuture<?> runStep(Partition partition, WorkflowKey key);
 

@@ -20,7 +20,7 @@ record WakeTime(long millis, boolean isPolling) {
     if (job == null) {
       return null;
     }
-    // A step adopts or terminates the workflows that a losing branch has started.
+    // A step terminates the orphans that an earlier release has suspended.
     long millis =
         state.getOrphanedChildrenCount() > 0
             ? OVERDUE_TIME_MILLIS

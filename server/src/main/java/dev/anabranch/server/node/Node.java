@@ -11,7 +11,7 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerTransport;
-import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.server.admin.AdminModule;
@@ -19,7 +19,6 @@ import dev.anabranch.server.backup.BackupApi;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.backup.SnapshotService;
 import dev.anabranch.server.batch.BatchCalls;
-import dev.anabranch.server.batch.BatchJobs;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.console.ConsoleGateway;
 import dev.anabranch.server.control.ControlCalls;
@@ -28,6 +27,7 @@ import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.ClientListener;
 import dev.anabranch.server.frontend.WorkflowApi;
+import dev.anabranch.server.job.JobIntents;
 import dev.anabranch.server.job.JobRunner;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
@@ -40,7 +40,6 @@ import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.replication.ReplicationMetrics;
 import dev.anabranch.server.schedule.ScheduleCalls;
-import dev.anabranch.server.schedule.ScheduleEdits;
 import dev.anabranch.server.standalone.StandaloneActivityCalls;
 import dev.anabranch.server.update.UpdateCalls;
 import dev.anabranch.server.versioning.VersioningModule;
@@ -131,7 +130,7 @@ public final class Node implements AutoCloseable {
         .registerCalls(workflowApi, api);
     OutboxModule.attachTo(
         partitionHost, runtime, topology, router, config.reconciliation().confirmMessages());
-    wireJobs(runtime, config, partitionHost);
+    wireJobs(runtime, partitionHost);
     wireAdmin(runtime, config);
     wireBackup(runtime, config);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
@@ -144,10 +143,7 @@ public final class Node implements AutoCloseable {
         createReplicationContext(environment.runtime(), config),
         createPartitionOptions(config, environment),
         environment.disk(),
-        (decision, input) ->
-            InputIds.isBatchStop(input.getReceipt().getInputId())
-                ? BatchJobs.reinjectStop(decision, input)
-                : ScheduleEdits.reinjectEdit(decision, input));
+        ReinjectionHandler::recordUndelivered);
   }
 
   private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {
@@ -193,20 +189,15 @@ public final class Node implements AutoCloseable {
         .registerCalls(api);
   }
 
-  private void wireJobs(NodeRuntime runtime, NodeConfig config, PartitionHost partitionHost) {
+  private void wireJobs(NodeRuntime runtime, PartitionHost partitionHost) {
     NodeClock clock = runtime.getClock();
     NamespaceDirectory directory = failover.getDirectory();
     var lister =
         new ChainLister(runtime, membership.getTopology(), membership.getRouter(), directory);
     ServerCalls calls = new ServerCalls(api, clock, directory);
+    JobIntents intents = new JobIntents(workflowApi, calls);
     ScheduleCalls schedules =
-        new ScheduleCalls(
-            directory,
-            workflowApi,
-            calls,
-            lister,
-            clock,
-            config.reconciliation().confirmMessages());
+        new ScheduleCalls(directory, workflowApi, calls, lister, clock, intents);
     schedules.registerCalls(api);
     BatchCalls batches = new BatchCalls(workflowApi, calls, lister);
     batches.registerCalls(api);
@@ -215,7 +206,7 @@ public final class Node implements AutoCloseable {
         type ->
             switch (type) {
               case SCHEDULE -> schedules.createStep();
-              case BATCH -> batches.createStep(runtime);
+              case BATCH -> batches.createStep(intents, runtime);
             };
     partitionHost.attachService(partition -> new JobRunner(partition, clock, steps));
   }

@@ -14,22 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param execution the first run of the chain
  * @param result present if the chain completed, and empty if it is too large to pass on
  * @param failure present if it failed or timed out
- * @param isRolledBack true if it was terminated because its start had lost
  */
 record ClosedWorkflow(
     WorkflowExecution execution,
     WorkflowExecutionStatus status,
     @Nullable Payloads result,
-    @Nullable Failure failure,
-    long closeTimeMillis,
-    boolean isRolledBack) {
-  /** Describes a chain that was deleted or is stranded. */
+    @Nullable Failure failure) {
+  /** Describes a chain that was deleted. */
   static ClosedWorkflow createMissing(WorkflowExecution execution) {
-    return new ClosedWorkflow(
-        execution, WORKFLOW_EXECUTION_STATUS_UNSPECIFIED, null, null, 0, false);
-  }
-
-  boolean isMissing() {
-    return status == WORKFLOW_EXECUTION_STATUS_UNSPECIFIED;
+    return new ClosedWorkflow(execution, WORKFLOW_EXECUTION_STATUS_UNSPECIFIED, null, null);
   }
 }

@@ -13,6 +13,7 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobIntents;
 import dev.anabranch.server.job.JobLister;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
@@ -71,7 +72,7 @@ public final class ScheduleCalls {
   private final ServerCalls calls;
   private final JobLister lister;
   private final NodeClock clock;
-  private final CloseConfirmations confirmations;
+  private final JobIntents intents;
 
   /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
   public ScheduleCalls(
@@ -80,13 +81,13 @@ public final class ScheduleCalls {
       ServerCalls calls,
       ChainLister lister,
       NodeClock clock,
-      boolean confirmsCloses) {
+      JobIntents intents) {
     this.directory = directory;
     this.router = workflowApi.getRouter();
     this.calls = calls;
     this.lister = new JobLister(calls, lister);
     this.clock = clock;
-    this.confirmations = new CloseConfirmations(workflowApi, calls, confirmsCloses);
+    this.intents = intents;
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
     endpoint.register(CREATE, ScheduleHandlers::createSchedule);
     endpoint.register(UPDATE, ScheduleHandlers::updateSchedule);
@@ -94,11 +95,10 @@ public final class ScheduleCalls {
     endpoint.register(DELETE, ScheduleHandlers::deleteSchedule);
     endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock)::describeSchedule);
     endpoint.register(LIST_TIMES, ScheduleHandlers::listMatchingTimes);
-    endpoint.registerScheduleCheck(ScheduledRunCheck::readMode);
   }
 
   public JobStep createStep() {
-    return new ScheduleStep(calls, confirmations);
+    return new ScheduleStep(calls, intents);
   }
 
   public void registerCalls(ApiDispatcher api) {

@@ -24,9 +24,9 @@ import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.schedule.v1.BackfillRequest;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.schedule.v1.ScheduleState;
 import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
 import java.time.Instant;
-import java.util.List;
 
 /** A mutable copy of one schedule. It turns the spec's times and the patches into actions. */
 final class ScheduleEditor {
@@ -34,7 +34,6 @@ final class ScheduleEditor {
   private static final int MAX_BUFFERED_ACTION_COUNT = 1_000;
   private static final int MAX_TIMES_PER_CALL = 100;
   private static final int MAX_BACKFILL_COUNT = 100;
-  private static final int RECENT_REQUEST_COUNT = 20;
 
   private final Job job;
   private final ScheduleDefinition.Builder definition;
@@ -44,6 +43,10 @@ final class ScheduleEditor {
     this.job = job;
     this.definition = job.definition().getSchedule().toBuilder();
     this.progress = job.progress().getSchedule().toBuilder();
+    if (progress.getReservedActionCount() > 0) {
+      addRemainingActions(progress.getReservedActionCount());
+      progress.clearReservedActionCount();
+    }
   }
 
   /** Returns the schedule that {@code run} stores, or throws {@code NOT_FOUND}. */
@@ -53,13 +56,6 @@ final class ScheduleEditor {
       throw Errors.createNotFound("schedule not found");
     }
     return new ScheduleEditor(job);
-  }
-
-  /** Loads the schedule for a change in {@code decision}. */
-  static ScheduleEditor loadSchedule(Decision decision) {
-    ScheduleEditor schedule = loadSchedule(decision.getRun());
-    schedule.getActionLimit().recordTakeover(decision);
-    return schedule;
   }
 
   /** Returns the job as it was loaded. */
@@ -75,10 +71,6 @@ final class ScheduleEditor {
     return progress;
   }
 
-  ActionLimit getActionLimit() {
-    return new ActionLimit(definition, progress);
-  }
-
   boolean isPaused() {
     return definition.getSchedule().getState().getPaused();
   }
@@ -86,7 +78,9 @@ final class ScheduleEditor {
   /** Returns the ID of the request that starts {@code action}, which is equal on all branches. */
   String getStartRequestId(ScheduledAction action) {
     Instant nominalTime = Instant.ofEpochMilli(action.getNominalTimeMillis());
-    return job.deriveRequestId(nominalTime + "/" + action.getManualRequestId());
+    return action.getRequestId().isEmpty()
+        ? job.deriveRequestId(nominalTime + "/" + action.getManualRequestId())
+        : action.getRequestId();
   }
 
   SpecTimes getTimes() {
@@ -95,26 +89,25 @@ final class ScheduleEditor {
 
   /** Returns whether the spec's times start actions. Triggers and backfills always do. */
   boolean isEnabled() {
-    return !isPaused() && getActionLimit().hasRemainingAction();
+    ScheduleState state = definition.getSchedule().getState();
+    return !state.getPaused() && (!state.getLimitedActions() || state.getRemainingActions() > 0);
   }
 
-  boolean isInCatchUpWindow(long dueMillis, long nowMillis) {
+  /** An update contains the count, so a change of it makes earlier conflict tokens stale. */
+  void addRemainingActions(long count) {
+    ScheduleState state = definition.getSchedule().getState();
+    if (state.getLimitedActions()) {
+      definition
+          .getScheduleBuilder()
+          .getStateBuilder()
+          .setRemainingActions(state.getRemainingActions() + count);
+      definition.setRevision(definition.getRevision() + 1);
+    }
+  }
+
+  private boolean isInCatchUpWindow(long dueMillis, long nowMillis) {
     return nowMillis - dueMillis
         <= Times.toMillis(definition.getSchedule().getPolicies().getCatchupWindow());
-  }
-
-  /** Returns whether {@code requestId} is one of the last updates and patches. */
-  boolean hasRequest(String requestId) {
-    return progress.getRecentRequestIdsList().contains(requestId);
-  }
-
-  void recordRequest(String requestId) {
-    List<String> olderIds =
-        progress.getRecentRequestIdsList().stream().limit(RECENT_REQUEST_COUNT - 1).toList();
-    progress
-        .clearRecentRequestIds()
-        .addRecentRequestIds(requestId)
-        .addAllRecentRequestIds(olderIds);
   }
 
   /** Replaces the schedule. The new spec applies to actions due after {@code nowMillis}. */
@@ -197,8 +190,7 @@ final class ScheduleEditor {
     if (awaitsFailure
         || progress.getBufferedActionsCount() > 0
         || progress.getStartingActionsCount() > 0
-        || progress.getBackfillsCount() > 0
-        || progress.getReservedActionCount() > 0) {
+        || progress.getBackfillsCount() > 0) {
       // A time in the past that changes only with progress, so that a waiting schedule is polled.
       return 1 + progress.getInfo().getActionCount() + progress.getInfo().getOverlapSkipped();
     }
@@ -215,9 +207,7 @@ final class ScheduleEditor {
         return;
       }
       progress.setProcessedThroughMillis(nominalMillis);
-      if (!getActionLimit().tryReserveAction(dueMillis)) {
-        continue;
-      }
+
       if (!isInCatchUpWindow(dueMillis, nowMillis)) {
         progress
             .getInfoBuilder()
@@ -308,7 +298,7 @@ final class ScheduleEditor {
   }
 
   /** Returns {@code policy}, or the schedule's own if it is unspecified. */
-  ScheduleOverlapPolicy resolvePolicy(ScheduleOverlapPolicy policy) {
+  private ScheduleOverlapPolicy resolvePolicy(ScheduleOverlapPolicy policy) {
     boolean isOverride =
         policy != SCHEDULE_OVERLAP_POLICY_UNSPECIFIED
             && policy != ScheduleOverlapPolicy.UNRECOGNIZED;

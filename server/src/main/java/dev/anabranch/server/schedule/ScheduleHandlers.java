@@ -1,5 +1,6 @@
 package dev.anabranch.server.schedule;
 
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Decision;
@@ -7,11 +8,9 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.job.ScheduleEdit;
-import dev.anabranch.protocol.partition.InputOccurrence;
-import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.ServerCalls;
-import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.errordetails.v1.WorkflowExecutionAlreadyStartedFailure;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
@@ -33,72 +32,43 @@ import java.util.concurrent.CompletableFuture;
 record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
   static CompletableFuture<CreateScheduleResponse> createSchedule(
       LeaderCall call, CreateScheduleRequest request) {
+    String inputId = InputIds.forScheduleEdit(request.getRequestId());
     return call.updateWorkflow(
-        List.of(InputIds.forScheduleEdit(request.getRequestId())),
+        List.of(inputId),
         update -> {
           Decision decision = update.getDecision();
-          if (decision.hasOpenRun()) {
-            requireRetriedCreation(decision, request);
-          } else if (isApplied(update, request.getRequestId())) {
-            // The schedule has been deleted since.
-            return CreateScheduleResponse.getDefaultInstance();
-          } else {
-            ScheduleEdits.acceptEdit(
-                update, request.getRequestId(), ScheduleEdit.newBuilder().setCreate(request));
+          if (!update.hasInput(inputId)
+              && !isCreatedBy(decision.getRun(), request.getRequestId())) {
+            requireNoSchedule(decision, request);
+            new ScheduleEdits(decision)
+                .applyEdit(inputId, ScheduleEdit.newBuilder().setCreate(request));
           }
-          return CreateScheduleResponse.newBuilder()
-              .setConflictToken(
-                  ScheduleViews.getConflictToken(ScheduleEditor.loadSchedule(decision.getRun())))
-              .build();
+          CreateScheduleResponse.Builder response = CreateScheduleResponse.newBuilder();
+          // The schedule of a retry can have been deleted or replaced since.
+          if (decision.hasOpenRun() && isCreatedBy(decision.getRun(), request.getRequestId())) {
+            response.setConflictToken(
+                ScheduleViews.getConflictToken(ScheduleEditor.loadSchedule(decision.getRun())));
+          }
+          return response.build();
         });
   }
 
   static CompletableFuture<UpdateScheduleResponse> updateSchedule(
       LeaderCall call, UpdateScheduleRequest request) {
-    return call.updateWorkflow(
-        List.of(InputIds.forScheduleEdit(request.getRequestId())),
-        update -> {
-          ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
-          if (!isRetriedEdit(update, schedule, request.getRequestId())) {
-            if (!request.getConflictToken().isEmpty()
-                && !request.getConflictToken().equals(ScheduleViews.getConflictToken(schedule))) {
-              throw new ApiException(
-                  Code.FAILED_PRECONDITION,
-                  "The schedule has changed since the conflict token was read.");
-            }
-            ScheduleEdits.acceptEdit(
-                update, request.getRequestId(), ScheduleEdit.newBuilder().setUpdate(request));
-          }
-          return UpdateScheduleResponse.getDefaultInstance();
-        });
+    return editOnce(call, request.getRequestId(), ScheduleEdit.newBuilder().setUpdate(request))
+        .thenApply(_ -> UpdateScheduleResponse.getDefaultInstance());
   }
 
   static CompletableFuture<PatchScheduleResponse> patchSchedule(
       LeaderCall call, PatchScheduleRequest request) {
-    return call.updateWorkflow(
-        List.of(InputIds.forScheduleEdit(request.getRequestId())),
-        update -> {
-          ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
-          if (!isRetriedEdit(update, schedule, request.getRequestId())) {
-            ScheduleEdits.acceptEdit(
-                update, request.getRequestId(), ScheduleEdit.newBuilder().setPatch(request));
-          }
-          return PatchScheduleResponse.getDefaultInstance();
-        });
+    return editOnce(call, request.getRequestId(), ScheduleEdit.newBuilder().setPatch(request))
+        .thenApply(_ -> PatchScheduleResponse.getDefaultInstance());
   }
 
-  /** After a retry, an earlier attempt of this call may have deleted the schedule. */
   static CompletableFuture<DeleteScheduleResponse> deleteSchedule(
       LeaderCall call, DeleteScheduleRequest request) {
-    return call.updateWorkflow(
-        List.of(),
-        update -> {
-          Decision decision = update.getDecision();
-          if (decision.hasOpenRun() || !decision.hasRun() || !call.isRetry()) {
-            ScheduleEdits.acceptEdit(update, "", ScheduleEdit.newBuilder().setDelete(request));
-          }
-          return DeleteScheduleResponse.getDefaultInstance();
-        });
+    return editOnce(call, call.getCallId(), ScheduleEdit.newBuilder().setDelete(request))
+        .thenApply(_ -> DeleteScheduleResponse.getDefaultInstance());
   }
 
   /**
@@ -134,28 +104,38 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
                     .build());
   }
 
-  private static CompletableFuture<ScheduleEditor> readSchedule(LeaderCall call) {
-    return call.getPartition()
-        .readWorkflow(call.getKey())
-        .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()));
+  /** Completes with false for a retry. A client can reuse the request ID of its creation. */
+  private static CompletableFuture<Boolean> editOnce(
+      LeaderCall call, String requestId, ScheduleEdit.Builder edit) {
+    String plainId = InputIds.forScheduleEdit(requestId);
+    String reusedId = plainId + "/edit";
+    return call.updateWorkflow(
+        List.of(plainId, reusedId),
+        update -> {
+          RunState run = update.getDecision().getRun();
+          String inputId = isCreatedBy(run, requestId) ? reusedId : plainId;
+          if (update.hasInput(inputId)) {
+            return false;
+          }
+          ByteString token = edit.getUpdate().getConflictToken();
+          if (!token.isEmpty()
+              && !token.equals(ScheduleViews.getConflictToken(ScheduleEditor.loadSchedule(run)))) {
+            throw new ApiException(
+                Code.FAILED_PRECONDITION,
+                "The schedule has changed since the conflict token was read.");
+          }
+          new ScheduleEdits(update.getDecision()).applyEdit(inputId, edit);
+          return true;
+        });
   }
 
-  /** Under format version 2, only the recent request IDs are known. */
-  private static boolean isRetriedEdit(
-      WorkflowTransaction update, ScheduleEditor schedule, String requestId) {
-    return schedule.hasRequest(requestId)
-        || (isApplied(update, requestId)
-            && !requestId.equals(schedule.getJob().definition().getCreationRequestId()));
+  private static boolean isCreatedBy(RunState run, String requestId) {
+    Job job = Job.findInRun(run);
+    return job != null && job.definition().getCreationRequestId().equals(requestId);
   }
 
-  private static boolean isApplied(WorkflowTransaction update, String requestId) {
-    InputOccurrence edit = update.findInput(InputIds.forScheduleEdit(requestId));
-    return edit != null && edit.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED;
-  }
-
-  private static void requireRetriedCreation(Decision decision, CreateScheduleRequest request) {
-    Job job = Job.findInOpenRun(decision.getRun());
-    if (job == null || !job.definition().getCreationRequestId().equals(request.getRequestId())) {
+  private static void requireNoSchedule(Decision decision, CreateScheduleRequest request) {
+    if (decision.hasOpenRun()) {
       // SDKs recognize an existing schedule by this detail.
       throw new ApiException(
           Code.ALREADY_EXISTS,
@@ -164,5 +144,11 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
               .setRunId(decision.getRun().getRunId())
               .build());
     }
+  }
+
+  private static CompletableFuture<ScheduleEditor> readSchedule(LeaderCall call) {
+    return call.getPartition()
+        .readWorkflow(call.getKey())
+        .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()));
   }
 }

@@ -6,14 +6,11 @@ import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWO
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
-import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
-import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import dev.anabranch.server.job.ServerCalls;
@@ -96,10 +93,10 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
   }
 
   /**
-   * Starts the action's workflow, and returns its run unless the start is refused. The workflow ID
-   * and the request ID depend only on the action, so a repeated start finds the same run.
+   * Starts the action's workflow, and returns its run. The workflow ID and the request ID depend
+   * only on the action, so a repeated start finds the same run.
    */
-  CompletableFuture<Optional<Start>> startWorkflow(ScheduledAction action) {
+  CompletableFuture<WorkflowExecution> startWorkflow(ScheduledAction action) {
     Instant nominalTime = Instant.ofEpochMilli(action.getNominalTimeMillis());
     String scheduleId = schedule.getDefinition().getScheduleId();
     StartWorkflowExecutionRequest.Builder request =
@@ -120,18 +117,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
     String workflowId = request.getWorkflowId();
     return calls
         .callMethod(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), request.build())
-        .thenApply(
-            response ->
-                Optional.of(
-                    new Start(
-                        Runs.toExecution(workflowId, response.getRunId()),
-                        response.getStatus() != WORKFLOW_EXECUTION_STATUS_RUNNING)))
-        .exceptionally(
-            failure -> {
-              String cause = ServerCalls.requirePermanentFailure(failure).getMessage();
-              LOGGER.warn("Schedule {} did not start {}: {}", scheduleId, workflowId, cause);
-              return Optional.empty();
-            });
+        .thenApply(response -> Runs.toExecution(workflowId, response.getRunId()));
   }
 
   /** Returns how the running workflow has ended, or empty if it is open or there is none. */
@@ -141,58 +127,13 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
       return completedFuture(Optional.empty());
     }
     WorkflowExecution firstRun = running.getFirst();
-    return findCurrentRun(firstRun, schedule.getProgress().getRunningAction())
+    return findCurrentRun(firstRun)
         .thenCompose(
             current ->
                 current.isPresent()
                     ? readOutcome(firstRun, current.get())
                     : followChain(firstRun, firstRun, MAX_FOLLOWED_RUN_COUNT))
         .exceptionally(failure -> describeMissing(firstRun, failure));
-  }
-
-  /** Returns the recent workflows that the schedule has seen closed, and that are open. */
-  CompletableFuture<List<WorkflowExecution>> listReopenedWorkflows() {
-    return Futures.collectAll(
-            schedule.getProgress().getInfo().getRecentActionsList().stream()
-                .filter(
-                    action -> action.getStartWorkflowStatus() != WORKFLOW_EXECUTION_STATUS_RUNNING)
-                .map(action -> findIfReopened(action.getStartWorkflowResult()))
-                .toList())
-        .thenApply(runs -> runs.stream().flatMap(Optional::stream).toList());
-  }
-
-  private CompletableFuture<Optional<WorkflowExecution>> findIfReopened(
-      WorkflowExecution firstRun) {
-    return calls
-        .describeRun(namespace, Runs.toExecution(firstRun.getWorkflowId(), ""))
-        .handle(
-            (response, failure) -> {
-              if (failure != null) {
-                ServerCalls.requirePermanentFailure(failure);
-                return Optional.empty();
-              }
-              WorkflowExecutionInfo run = response.getWorkflowExecutionInfo();
-              // A run that a client has reset after its close is the client's.
-              boolean isReopened =
-                  run.getStatus() == WORKFLOW_EXECUTION_STATUS_RUNNING
-                      && run.getFirstRunId().equals(firstRun.getRunId())
-                      && !response.getWorkflowExtendedInfo().hasLastResetTime();
-              return isReopened ? Optional.of(firstRun) : Optional.empty();
-            });
-  }
-
-  /** Returns how the workflow of {@code action} has ended, or empty if it is open. */
-  CompletableFuture<Optional<ClosedWorkflow>> findClosedOrphan(
-      String workflowId, ScheduledAction action) {
-    WorkflowExecution unknownRun = Runs.toExecution(workflowId, "");
-    return findCurrentRun(unknownRun, action)
-        .thenCompose(
-            current ->
-                current.isPresent()
-                    ? readOutcome(
-                        Runs.toExecution(workflowId, current.get().getFirstRunId()), current.get())
-                    : completedFuture(Optional.of(ClosedWorkflow.createMissing(unknownRun))))
-        .exceptionally(failure -> describeMissing(unknownRun, failure));
   }
 
   /** Each run of the chain gets a request of its own, because a run can ignore it and continue. */
@@ -231,7 +172,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
 
   private CompletableFuture<?> stopCurrentRun(
       WorkflowExecution firstRun, Function<WorkflowExecutionInfo, CompletableFuture<?>> stop) {
-    return findCurrentRun(firstRun, schedule.getProgress().getRunningAction())
+    return findCurrentRun(firstRun)
         .thenCompose(
             run ->
                 run.isPresent()
@@ -247,7 +188,8 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
    * changes the chain's first run ID, and a reset changes its request ID, so either one suffices.
    */
   private CompletableFuture<Optional<WorkflowExecutionInfo>> findCurrentRun(
-      WorkflowExecution firstRun, ScheduledAction action) {
+      WorkflowExecution firstRun) {
+    ScheduledAction action = schedule.getProgress().getRunningAction();
     return calls
         .describeRun(namespace, Runs.toExecution(firstRun.getWorkflowId(), ""))
         .thenApply(
@@ -334,11 +276,6 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
         firstRun,
         lastRun.getStatus(),
         event.hasWorkflowExecutionCompletedEventAttributes() ? result : null,
-        failure,
-        Times.toMillis(event.getEventTime()),
-        RollbackTermination.isRollbackEvent(event));
+        failure);
   }
-
-  /** The run that a start has resolved to. A repeated start can find it closed or deleted. */
-  record Start(WorkflowExecution execution, boolean isClosed) {}
 }
