@@ -13,6 +13,7 @@ import dev.anabranch.server.job.JobLister;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.request.RequestPolicy;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.visibility.ChainLister;
 import dev.anabranch.server.workflow.CallKind;
@@ -35,10 +36,12 @@ public final class BatchCalls {
   private static final WorkflowMethod<StartBatchOperationRequest, StartBatchOperationResponse>
       START =
           WorkflowMethod.forGrpcMethod(
-              WorkflowServiceGrpc.getStartBatchOperationMethod(), CallKind.CLIENT_WRITE);
+                  WorkflowServiceGrpc.getStartBatchOperationMethod(), CallKind.CLIENT_WRITE)
+              .withPolicy(_ -> RequestPolicy.JOB_CHANGE);
   private static final WorkflowMethod<StopBatchOperationRequest, StopBatchOperationResponse> STOP =
       WorkflowMethod.forGrpcMethod(
-          WorkflowServiceGrpc.getStopBatchOperationMethod(), CallKind.CLIENT_WRITE);
+              WorkflowServiceGrpc.getStopBatchOperationMethod(), CallKind.CLIENT_WRITE)
+          .withPolicy(_ -> RequestPolicy.JOB_CHANGE);
   private static final WorkflowMethod<DescribeBatchOperationRequest, DescribeBatchOperationResponse>
       DESCRIBE =
           WorkflowMethod.forGrpcMethod(

@@ -19,6 +19,7 @@ import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.request.RequestPolicy;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.visibility.ChainLister;
 import dev.anabranch.server.workflow.CallKind;
@@ -48,16 +49,20 @@ import java.util.concurrent.CompletableFuture;
 public final class ScheduleCalls {
   private static final WorkflowMethod<CreateScheduleRequest, CreateScheduleResponse> CREATE =
       WorkflowMethod.forGrpcMethod(
-          WorkflowServiceGrpc.getCreateScheduleMethod(), CallKind.CLIENT_WRITE);
+              WorkflowServiceGrpc.getCreateScheduleMethod(), CallKind.CLIENT_WRITE)
+          .withPolicy(_ -> RequestPolicy.JOB_CHANGE);
   private static final WorkflowMethod<UpdateScheduleRequest, UpdateScheduleResponse> UPDATE =
       WorkflowMethod.forGrpcMethod(
-          WorkflowServiceGrpc.getUpdateScheduleMethod(), CallKind.CLIENT_WRITE);
+              WorkflowServiceGrpc.getUpdateScheduleMethod(), CallKind.CLIENT_WRITE)
+          .withPolicy(_ -> RequestPolicy.JOB_CHANGE);
   private static final WorkflowMethod<PatchScheduleRequest, PatchScheduleResponse> PATCH =
       WorkflowMethod.forGrpcMethod(
-          WorkflowServiceGrpc.getPatchScheduleMethod(), CallKind.CLIENT_WRITE);
+              WorkflowServiceGrpc.getPatchScheduleMethod(), CallKind.CLIENT_WRITE)
+          .withPolicy(_ -> RequestPolicy.JOB_CHANGE);
   private static final WorkflowMethod<DeleteScheduleRequest, DeleteScheduleResponse> DELETE =
       WorkflowMethod.forGrpcMethod(
-          WorkflowServiceGrpc.getDeleteScheduleMethod(), CallKind.CLIENT_WRITE);
+              WorkflowServiceGrpc.getDeleteScheduleMethod(), CallKind.CLIENT_WRITE)
+          .withPolicy(_ -> RequestPolicy.JOB_CHANGE);
   private static final WorkflowMethod<DescribeScheduleRequest, DescribeScheduleResponse> DESCRIBE =
       WorkflowMethod.forGrpcMethod(
           WorkflowServiceGrpc.getDescribeScheduleMethod(), CallKind.FORWARDED_READ);

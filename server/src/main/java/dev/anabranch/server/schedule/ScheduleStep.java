@@ -24,6 +24,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +72,8 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
                     ? completedFuture(closed)
                     : intents
                         .confirmWorkflow(namespace, closed.get().execution().getWorkflowId())
-                        .thenApply(_ -> closed));
+                        .thenApply(_ -> closed))
+        .thenApplyAsync(Function.identity(), partition.getSession().getLoop());
   }
 
   private CompletableFuture<Boolean> advanceSchedule(
