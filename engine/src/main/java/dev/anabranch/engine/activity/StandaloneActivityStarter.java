@@ -4,11 +4,13 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDU
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.run.StartIndex;
 import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.WorkflowLimits;
@@ -27,7 +29,6 @@ import io.temporal.api.errordetails.v1.ActivityExecutionAlreadyStartedFailure;
 import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
-import java.util.List;
 
 /** Starts the run of a standalone activity, subject to the ID reuse and conflict policies. */
 public final class StandaloneActivityStarter {
@@ -35,17 +36,19 @@ public final class StandaloneActivityStarter {
 
   /** {@code indexFields} are the search attributes that the server adds to those of the request. */
   public static StartResult startActivity(
-      Decision decision, StartActivityExecutionRequest request, SearchAttributes indexFields) {
+      Decision decision,
+      StartActivityExecutionRequest request,
+      SearchAttributes indexFields,
+      InputIndex table) {
     checkRequest(request, decision.getLimits());
     StartWorkflowExecutionRequest.Builder start =
         StartRequests.validateRequest(decision, toWorkflowRequest(decision, request)).toBuilder();
-    RunState run = decision.getRun();
-    for (RunState knownRun : List.of(run, decision.getState().getDeletedRun())) {
-      StartResult earlierResult = StartHandler.findEarlierResult(knownRun, request.getRequestId());
-      if (earlierResult != null) {
-        return earlierResult;
-      }
+    StartResult earlierResult =
+        StartIndex.findResult(decision.getState(), request.getRequestId(), table);
+    if (earlierResult != null) {
+      return earlierResult;
     }
+    RunState run = decision.getRun();
     if (Runs.isOpen(run)
         && request.getIdConflictPolicy()
             == ActivityIdConflictPolicy.ACTIVITY_ID_CONFLICT_POLICY_USE_EXISTING) {

@@ -16,6 +16,8 @@ import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.ExternalCommandHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventReferences;
@@ -23,6 +25,7 @@ import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.update.UpdateHandler;
+import dev.anabranch.engine.update.UpdateIndex;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.protocol.ApiException;
@@ -35,14 +38,11 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.failure.v1.ResetWorkflowFailureInfo;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.update.v1.Request;
 import io.temporal.api.workflow.v1.PostResetOperation;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a new run from a prefix of an earlier run's history.
@@ -56,16 +56,18 @@ public final class ResetHandler {
 
   private ResetHandler() {}
 
-  /** Returns the ID of the new run. */
+  /**
+   * Returns the ID of the new run. {@code table} must have the request's {@link InputIds#forStart}.
+   */
   public static String reset(
-      Decision decision, ResetWorkflowExecutionRequest request, ResetBase base) {
+      Decision decision, ResetWorkflowExecutionRequest request, ResetBase base, InputIndex table) {
     if (request.getRequestId().isEmpty()) {
       throw Errors.createInvalidArgument("RequestId is not set on request.");
     }
-    for (RunState knownRun : List.of(decision.getRun(), decision.getState().getDeletedRun())) {
-      if (StartHandler.isStartedBy(knownRun, request.getRequestId())) {
-        return knownRun.getOrigin().getLineage().getOriginRunId();
-      }
+    StartResult earlierResult =
+        StartIndex.findResult(decision.getState(), request.getRequestId(), table);
+    if (earlierResult != null) {
+      return earlierResult.runId();
     }
     if (!request.getPostResetOperationsList().stream()
         .allMatch(PostResetOperation::hasUpdateWorkflowOptions)) {
@@ -94,7 +96,6 @@ public final class ResetHandler {
         inheritedCount,
         request.getRequestId(),
         request.getReason(),
-        listExcludedUpdateIds(decision, request, base, skippedEvents),
         createBacklog(request, base, inheritedCount),
         /* canScheduleTask= */ false);
     reapplyEvents(decision, request, skippedEvents);
@@ -139,51 +140,8 @@ public final class ResetHandler {
         .count();
   }
 
-  /** Returns the updates whose IDs can be used again, or null if that applies to all. */
-  private static @Nullable List<String> listExcludedUpdateIds(
-      Decision decision,
-      ResetWorkflowExecutionRequest request,
-      ResetBase base,
-      List<HistoryEvent> skippedEvents) {
-    if (base.abandonedUpdateIds() == null) {
-      return null;
-    }
-    List<String> updateIds = new ArrayList<>(base.abandonedUpdateIds());
-    if (!includesUpdates(request)) {
-      skippedEvents.stream()
-          .map(Updates::findRequest)
-          .filter(Objects::nonNull)
-          .forEach(update -> updateIds.add(update.getMeta().getUpdateId()));
-      (base.reachesCurrentRun() ? decision.getRun() : base.run())
-          .getUpdatesList().stream()
-              .filter(update -> !Updates.isAccepted(update))
-              .forEach(update -> updateIds.add(update.getUpdateId()));
-    }
-    return updateIds;
-  }
-
-  /** Returns whether {@code request} reads {@code event} if that follows the reset point. */
-  public static boolean isRequiredAfterResetPoint(
-      ResetWorkflowExecutionRequest request, HistoryEvent event) {
-    return isReapplied(request, event) || Updates.findRequest(event) != null;
-  }
-
-  /** Returns {@code event} of a later run, with only the ID of an update that is excluded. */
-  public static HistoryEvent trimLaterEvent(
-      ResetWorkflowExecutionRequest request, HistoryEvent event) {
-    Request update = Updates.findRequest(event);
-    if (update == null || includesUpdates(request)) {
-      return event;
-    }
-    HistoryEvent.Builder trimmed = HistoryEvent.newBuilder();
-    trimmed
-        .getWorkflowExecutionUpdateAdmittedEventAttributesBuilder()
-        .getRequestBuilder()
-        .setMeta(update.getMeta());
-    return trimmed.build();
-  }
-
-  private static boolean isReapplied(ResetWorkflowExecutionRequest request, HistoryEvent event) {
+  /** Returns whether the reset run gets {@code event} if that follows the reset point. */
+  public static boolean isReapplied(ResetWorkflowExecutionRequest request, HistoryEvent event) {
     return OverrideHandler.isOverrideChange(event)
         || (includesSignals(request) && event.hasWorkflowExecutionSignaledEventAttributes())
         || (includesUpdates(request) && Updates.findRequest(event) != null);
@@ -193,7 +151,7 @@ public final class ResetHandler {
   public static boolean isRequired(ResetWorkflowExecutionRequest request, HistoryEvent event) {
     long finishEventId = request.getWorkflowTaskFinishEventId();
     return event.getEventId() < finishEventId
-        || isRequiredAfterResetPoint(request, event)
+        || isReapplied(request, event)
         || ((EventReferences.isChildOutcome(event)
                 || event.hasChildWorkflowExecutionStartedEventAttributes())
             && EventReferences.getInitiatingEventId(event) < finishEventId);
@@ -235,7 +193,6 @@ public final class ResetHandler {
         inheritedCount,
         run.getOrigin().getRequestId(),
         reason,
-        /* excludedUpdateIds= */ List.of(),
         createEmptyBacklog(events),
         /* canScheduleTask= */ true);
     reapplyEvents(
@@ -270,11 +227,9 @@ public final class ResetHandler {
       Decision decision, HistoryEvent startedEvent, SignalBacklog backlog) {
     RunState closedRun = decision.getRun();
     String runId = decision.generateUuid();
-    decision.appendRecord(
-        TransitionRecord.newBuilder()
-            .setRunStarted(
-                createOrigin(
-                    decision, closedRun, runId, closedRun.getOrigin().getRequestId(), backlog)));
+    StartIndex.appendOrigin(
+        decision,
+        createOrigin(decision, closedRun, runId, closedRun.getOrigin().getRequestId(), backlog));
     long delayMillis =
         Math.max(0, Runs.getExecutionTimeMillis(closedRun) - decision.getTimeMillis());
     HistoryEvent.Builder event = decision.stampEvent(startedEvent.toBuilder());
@@ -290,18 +245,19 @@ public final class ResetHandler {
   private static RunStarted.Builder createOrigin(
       Decision decision, RunState baseRun, String runId, String requestId, SignalBacklog backlog) {
     RunStarted baseOrigin = baseRun.getOrigin();
-    RunStarted.Builder origin =
-        RunStarted.newBuilder()
-            .setRunId(runId)
-            .setRequestId(requestId)
-            .setFirstRequestId(
-                baseOrigin.getFirstRequestId().isEmpty()
-                    ? baseOrigin.getRequestId()
-                    : baseOrigin.getFirstRequestId())
-            .setRootVersion(decision.getFailoverVersion())
-            .setLineage(Lineage.newBuilder().setOriginRunId(runId))
-            .setParentMessageId(baseRun.getOrigin().getParentMessageId());
-    return origin.setSignalBacklog(backlog);
+    RunStarted.Builder origin = RunStarted.newBuilder();
+    UpdateIndex.inheritScope(origin, baseRun);
+    return origin
+        .setRunId(runId)
+        .setRequestId(requestId)
+        .setFirstRequestId(
+            baseOrigin.getFirstRequestId().isEmpty()
+                ? baseOrigin.getRequestId()
+                : baseOrigin.getFirstRequestId())
+        .setRootVersion(decision.getFailoverVersion())
+        .setLineage(Lineage.newBuilder().setOriginRunId(runId))
+        .setParentMessageId(baseRun.getOrigin().getParentMessageId())
+        .setSignalBacklog(backlog);
   }
 
   private static boolean isUnfinishedTask(HistoryEvent event) {
@@ -316,7 +272,6 @@ public final class ResetHandler {
       int inheritedCount,
       String requestId,
       String reason,
-      @Nullable List<String> excludedUpdateIds,
       SignalBacklog backlog,
       boolean canScheduleTask) {
     if (Suspensions.isSuspended(decision.getState())
@@ -339,10 +294,7 @@ public final class ResetHandler {
         createOrigin(decision, baseRun, runId, requestId, backlog)
             .setBaseRunId(baseRun.getRunId())
             .setBaseEventId(inheritedEvents.size());
-    if (excludedUpdateIds != null) {
-      Updates.inheritUpdateIds(origin, baseRun, excludedUpdateIds);
-    }
-    decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
+    StartIndex.appendOrigin(decision, origin);
     for (HistoryEvent event : inheritedEvents) {
       decision.appendRecord(TransitionRecord.newBuilder().setInheritedEvent(event));
     }
@@ -406,6 +358,7 @@ public final class ResetHandler {
         UpdateHandler.reapplyEvent(decision, event);
       }
     }
+    UpdateIndex.recordUpdatesOfResetRun(decision);
   }
 
   /** Returns whether {@code request} reapplies the signals after its reset point. */

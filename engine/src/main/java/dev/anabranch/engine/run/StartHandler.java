@@ -11,6 +11,8 @@ import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_P
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
@@ -33,16 +35,16 @@ import org.jspecify.annotations.Nullable;
 public final class StartHandler {
   private StartHandler() {}
 
+  /** {@code table} must have {@link InputIds#forStart} of the request's ID. */
   public static StartResult startWorkflow(
-      Decision decision, StartWorkflowExecutionRequest clientRequest) {
+      Decision decision, StartWorkflowExecutionRequest clientRequest, InputIndex table) {
     StartWorkflowExecutionRequest request = StartRequests.validateRequest(decision, clientRequest);
-    RunState run = decision.getRun();
-    for (RunState knownRun : List.of(run, decision.getState().getDeletedRun())) {
-      StartResult earlierResult = findEarlierResult(knownRun, request.getRequestId());
-      if (earlierResult != null) {
-        return earlierResult;
-      }
+    StartResult earlierResult =
+        StartIndex.findResult(decision.getState(), request.getRequestId(), table);
+    if (earlierResult != null) {
+      return earlierResult;
     }
+    RunState run = decision.getRun();
     if (Runs.isOpen(run)
         && request.getWorkflowIdConflictPolicy() == WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING) {
       attachRequest(decision, request);
@@ -120,7 +122,7 @@ public final class StartHandler {
         .setWorkflowId(decision.getWorkflowId())
         .setOriginalExecutionRunId(origin.getRunId())
         .setFirstExecutionRunId(origin.getRunId());
-    decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
+    StartIndex.appendOrigin(decision, origin);
     decision.appendEvent(startedEvent, record);
   }
 
@@ -185,5 +187,11 @@ public final class StartHandler {
                 WorkflowExecutionOptionsUpdatedEventAttributes.newBuilder()
                     .setAttachedRequestId(
                         options.getAttachRequestId() ? request.getRequestId() : "")));
+    if (options.getAttachRequestId() && !request.getRequestId().isEmpty()) {
+      StartIndex.recordResult(
+          decision,
+          request.getRequestId(),
+          StartResult.fromRun(decision.getRun(), /* started= */ false));
+    }
   }
 }

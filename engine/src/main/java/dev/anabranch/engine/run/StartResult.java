@@ -2,6 +2,7 @@ package dev.anabranch.engine.run;
 
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.RequestResult;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 
@@ -17,12 +18,18 @@ public record StartResult(
     return new StartResult(run.getRunId(), Runs.getFirstRunId(run), started, run.getStatus());
   }
 
-  public static StartResult fromResponse(StartWorkflowExecutionResponse response) {
+  public static StartResult fromStored(RequestResult stored) {
     return new StartResult(
-        response.getRunId(),
-        response.getFirstExecutionRunId(),
-        response.getStarted(),
-        response.getStatus());
+        stored.getRunId(), stored.getFirstRunId(), stored.getStarted(), stored.getStatus());
+  }
+
+  public RequestResult toStored() {
+    return RequestResult.newBuilder()
+        .setRunId(runId)
+        .setFirstRunId(firstRunId)
+        .setStarted(started)
+        .setStatus(status)
+        .build();
   }
 
   public StartWorkflowExecutionResponse buildResponse() {

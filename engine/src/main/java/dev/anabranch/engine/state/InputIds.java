@@ -1,5 +1,7 @@
 package dev.anabranch.engine.state;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -15,6 +17,7 @@ public final class InputIds {
   private static final String OVERRIDE_PREFIX = "override/";
   private static final String SCHEDULE_EDIT_PREFIX = "schedule/";
   private static final String BATCH_STOP_PREFIX = "batch-stop/";
+  private static final String CALL_PREFIX = "call/";
 
   private InputIds() {}
 
@@ -107,9 +110,31 @@ public final class InputIds {
     return "detached/" + startId;
   }
 
-  /** The ID under which the input index has the result of the routed call {@code callId}. */
+  /** The key under which the request table has the result of the routed call {@code callId}. */
   public static String forCall(String callId) {
-    return "call/" + callId;
+    return CALL_PREFIX + callId;
+  }
+
+  /** The inverse of {@link #forCall}. */
+  public static String getCallId(String key) {
+    checkArgument(key.startsWith(CALL_PREFIX), "key %s is not that of a call", key);
+    return key.substring(CALL_PREFIX.length());
+  }
+
+  /** The key of a start or a reset that the state of its workflow can cease to name. */
+  public static String forStart(String requestId) {
+    return forCall("/start/" + requestId);
+  }
+
+  /** {@code requestId} is never empty. An application's next call has another one. */
+  public static String forUpdateWithStart(String requestId, String updateId) {
+    // Doubling a leading slash keeps the key apart from those of the other kinds.
+    return forCall((requestId.startsWith("/") ? "/" : "") + requestId + "/" + updateId);
+  }
+
+  /** The key of an update that the reset run {@code runId} has inherited or reapplied. */
+  public static String forResetUpdate(String runId, String updateId) {
+    return forCall("/reset/" + runId + "/" + updateId);
   }
 
   /** Returns the receipt of an input that only the chain of {@code run} may receive. */

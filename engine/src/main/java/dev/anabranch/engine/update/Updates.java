@@ -30,9 +30,6 @@ public final class Updates {
   static final int MAX_TOTAL_COUNT = 2_000;
   private static final int MAX_ORIGIN_COUNT = 32;
 
-  /** The number of updates that the resets of one chain can exclude individually. */
-  public static final int MAX_EXCLUDED_COUNT = 2_000;
-
   private Updates() {}
 
   public static @Nullable PendingUpdate findPendingUpdate(RunStateOrBuilder run, String updateId) {
@@ -51,15 +48,6 @@ public final class Updates {
 
   public static boolean isAccepted(PendingUpdate update) {
     return update.getAcceptedEventId() != 0;
-  }
-
-  public static List<String> listAcceptedUpdateIds(RunState run) {
-    return Stream.concat(
-            run.getCompletedUpdatesList().stream().map(CompletedUpdate::getUpdateId),
-            run.getUpdatesList().stream()
-                .filter(Updates::isAccepted)
-                .map(PendingUpdate::getUpdateId))
-        .toList();
   }
 
   public static boolean hasUnacceptedUpdate(RunState run) {
@@ -139,27 +127,6 @@ public final class Updates {
         .toList();
   }
 
-  /**
-   * Makes the reset run {@code origin} recognize the updates of the chain of {@code baseRun},
-   * except {@code excludedUpdateIds}. With too many of those, it recognizes none.
-   */
-  public static void inheritUpdateIds(
-      RunStarted.Builder origin, RunState baseRun, List<String> excludedUpdateIds) {
-    List<Long> hashes =
-        Stream.concat(
-                baseRun.getOrigin().getExcludedUpdateHashesList().stream(),
-                excludedUpdateIds.stream()
-                    .map(updateId -> hashInputId(getInputId(baseRun, updateId))))
-            .distinct()
-            .limit(MAX_EXCLUDED_COUNT + 1)
-            .toList();
-    if (hashes.size() <= MAX_EXCLUDED_COUNT) {
-      origin
-          .addAllEarlierOriginRunIds(listOriginRunIds(baseRun))
-          .addAllExcludedUpdateHashes(hashes);
-    }
-  }
-
   private static long hashInputId(String inputId) {
     return Fingerprints.putString(Fingerprints.createHasher(), inputId).hash().asLong();
   }
@@ -175,15 +142,6 @@ public final class Updates {
             origin.getEarlierOriginRunIdsList().stream())
         .limit(MAX_ORIGIN_COUNT)
         .toList();
-  }
-
-  /**
-   * Returns the reset runs of the chain of {@code run} that began after it gave an update the ID
-   * {@code inputId}, newest first.
-   */
-  public static List<String> listLaterResetRunIds(RunState run, String updateId, String inputId) {
-    return listOriginRunIds(run)
-        .subList(0, Math.max(0, listInputIds(run, updateId).indexOf(inputId)));
   }
 
   /** Returns the ID of the call receipt with which the chain of {@code run} rejects an update. */

@@ -47,6 +47,7 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
@@ -173,7 +174,8 @@ public final class TestBranch {
             .setWorkflowType(WorkflowType.newBuilder().setName("Shipment"))
             .setTaskQueue(Runs.toNormalQueue("shipments"));
     customizer.accept(request);
-    return decide(decision -> StartHandler.startWorkflow(decision, request.build()));
+    return decide(
+        decision -> StartHandler.startWorkflow(decision, request.build(), this::findInput));
   }
 
   /** The name is also the request ID. */
@@ -223,9 +225,8 @@ public final class TestBranch {
         ResetWorkflowExecutionRequest.newBuilder()
             .setRequestId("reset-" + random.nextLong())
             .setWorkflowTaskFinishEventId(finishEventId);
-    ResetBase base =
-        new ResetBase(getRun(), getHistory(), List.of(), List.of(), true, ResetBase.Backlog.NONE);
-    return decide(decision -> ResetHandler.reset(decision, request.build(), base));
+    ResetBase base = new ResetBase(getRun(), getHistory(), List.of(), true, ResetBase.Backlog.NONE);
+    return decide(decision -> ResetHandler.reset(decision, request.build(), base, this::findInput));
   }
 
   public StartedWorkflowTask startTask() {
@@ -388,6 +389,14 @@ public final class TestBranch {
 
   public @Nullable InputOccurrence findInput(String inputId) {
     for (Transition transition : transitions.reversed()) {
+      for (TransitionRecord record : transition.getRecordsList().reversed()) {
+        if (record.hasCall() && InputIds.forCall(record.getCall().getCallId()).equals(inputId)) {
+          return InputOccurrence.newBuilder()
+              .setTransitionId(transition.getId())
+              .setCallResult(record.getCall().getResult())
+              .build();
+        }
+      }
       for (WorkflowInput input : Transitions.getInputs(transition).reversed()) {
         if (input.getReceipt().getInputId().equals(inputId)) {
           return InputOccurrence.newBuilder()

@@ -11,6 +11,7 @@ import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.engine.update.Updates;
@@ -19,7 +20,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.workflow.LeaderCall;
-import dev.anabranch.server.workflow.StartSearch;
+import dev.anabranch.server.workflow.StartLookup;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionResponse;
@@ -49,9 +50,6 @@ final class WorkflowReset {
   private long laterEventBytes;
   private int abandonedRunCount;
 
-  /** See {@link ResetBase#abandonedUpdateIds}. */
-  private @Nullable List<String> abandonedUpdateIds = new ArrayList<>();
-
   /** The chain's open run, if it is not among the successors of the base run. */
   private @Nullable RunHistory separatedRun;
 
@@ -62,19 +60,20 @@ final class WorkflowReset {
 
   CompletableFuture<ResetWorkflowExecutionResponse> resetWorkflow() {
     String runId = request.getWorkflowExecution().getRunId();
-    return call.findEarlierStart(request.getRequestId())
+    return new StartLookup(call, request.getRequestId())
+        .findEarlierResult()
         .thenCompose(
-            search ->
-                search.result().isPresent()
-                    ? call.makeDecision(_ -> search.result().get().runId())
+            earlier ->
+                earlier.isPresent()
+                    ? completedFuture(earlier.get().runId())
                     : call.getPartition()
                         .getHistoryReader()
-                        .runReset(call.getKey(), runId, () -> resetRun(runId, search)))
+                        .runReset(call.getKey(), runId, () -> resetRun(runId)))
         .thenApply(
             newRunId -> ResetWorkflowExecutionResponse.newBuilder().setRunId(newRunId).build());
   }
 
-  private CompletableFuture<String> resetRun(String baseRunId, StartSearch search) {
+  private CompletableFuture<String> resetRun(String baseRunId) {
     return readRun(
             baseRunId,
             (run, event) ->
@@ -88,7 +87,8 @@ final class WorkflowReset {
                     .thenCompose(
                         last ->
                             call.updateWorkflow(
-                                List.of(), update -> decideReset(update, search, base, last))));
+                                List.of(InputIds.forStart(request.getRequestId())),
+                                update -> decideReset(update, base, last))));
   }
 
   /** Collects the events of the runs that continued from {@code history}, and returns the last. */
@@ -96,8 +96,7 @@ final class WorkflowReset {
     if (history.run().getStatus() != WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW) {
       return completedFuture(history);
     }
-    return readNextRun(
-            history, (_, event) -> ResetHandler.isRequiredAfterResetPoint(request, event))
+    return readNextRun(history, (_, event) -> ResetHandler.isReapplied(request, event))
         .thenCompose(this::readContinuedRuns);
   }
 
@@ -116,14 +115,14 @@ final class WorkflowReset {
                 return skipToCurrentRun(history);
               }
               collectEvents(next.get(), this::isUnhandledInput);
-              addAbandonedUpdates(next.get().run());
+
               return readAbandonedRuns(next.get());
             });
   }
 
-  /** Leaves the updates after {@code history} unknown, and returns the chain's last run. */
+  /** Skips the runs after {@code history}, and returns the chain's last run. */
   private CompletableFuture<RunHistory> skipToCurrentRun(RunHistory history) {
-    abandonedUpdateIds = null;
+
     return findRun("")
         .thenApply(
             current -> {
@@ -207,14 +206,7 @@ final class WorkflowReset {
     return Runs.isOpen(run)
         && event.getEventId() > run.getPreviousStartedEventId()
         && Updates.findRequest(event) == null
-        && ResetHandler.isRequiredAfterResetPoint(request, event);
-  }
-
-  private void addAbandonedUpdates(RunState run) {
-    // One ID beyond the limit has the same effect as all of them.
-    if (abandonedUpdateIds != null && abandonedUpdateIds.size() <= Updates.MAX_EXCLUDED_COUNT) {
-      abandonedUpdateIds.addAll(Updates.listAcceptedUpdateIds(run));
-    }
+        && ResetHandler.isReapplied(request, event);
   }
 
   /** Reads the successor of {@code history}, and collects its events that pass {@code filter}. */
@@ -227,7 +219,6 @@ final class WorkflowReset {
   private RunHistory collectEvents(RunHistory history, BiPredicate<RunState, HistoryEvent> filter) {
     history.events().stream()
         .filter(event -> filter.test(history.run(), event))
-        .map(event -> ResetHandler.trimLaterEvent(request, event))
         .forEach(this::addLaterEvent);
     return history;
   }
@@ -242,10 +233,9 @@ final class WorkflowReset {
     laterEvents.add(event);
   }
 
-  private String decideReset(
-      WorkflowTransaction update, StartSearch search, RunHistory base, RunHistory last) {
+  private String decideReset(WorkflowTransaction update, RunHistory base, RunHistory last) {
     Decision decision = update.getDecision();
-    search.checkUpToDate(decision);
+
     RunState current = decision.getRun();
     boolean isCurrent = current.getRunId().equals(last.run().getRunId());
     boolean isOutdated =
@@ -273,7 +263,8 @@ final class WorkflowReset {
     return ResetHandler.reset(
         decision,
         request,
-        new ResetBase(base.run(), base.events(), events, abandonedUpdateIds, isCurrent, backlog));
+        new ResetBase(base.run(), base.events(), events, isCurrent, backlog),
+        update::findInput);
   }
 
   private static boolean hasChanged(WorkflowTransaction update, RunHistory history) {

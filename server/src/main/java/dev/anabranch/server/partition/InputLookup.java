@@ -1,8 +1,11 @@
 package dev.anabranch.server.partition;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -72,6 +75,12 @@ public final class InputLookup {
         : (rows, inputId) -> rows.readUniqueOccurrences(inputId, tree);
   }
 
+  /** Returns the committed request table of the winning branch. Its lookups block. */
+  public static InputIndex openTable(WorkflowRows rows) {
+    Branch winner = rows.readTree().getWinningBranch();
+    return inputId -> selectOccurrence(rows.readInputOccurrences(inputId), winner);
+  }
+
   /** Returns the last of {@code occurrences} that is on {@code branch}. */
   public static @Nullable InputOccurrence selectOccurrence(
       List<InputOccurrence> occurrences, Branch branch) {
@@ -83,12 +92,19 @@ public final class InputLookup {
     return null;
   }
 
+  /**
+   * Returns whether the operation declared {@code inputId}, or the head shows that it has no row.
+   */
+  boolean canFindOccurrence(String inputId) {
+    return storedOccurrences.containsKey(inputId)
+        || !InputFilter.mayContain(entry.getHead(), inputId);
+  }
+
   /** Returns the last occurrence of {@code inputId} on the winning branch, if it has one. */
   public @Nullable InputOccurrence findOccurrence(String inputId) {
-    List<InputOccurrence> stored = storedOccurrences.get(inputId);
-    if (stored == null) {
-      throw new IllegalArgumentException("the operation did not declare the input ID " + inputId);
-    }
+    checkArgument(
+        canFindOccurrence(inputId), "the operation did not declare the input ID %s", inputId);
+    List<InputOccurrence> stored = storedOccurrences.getOrDefault(inputId, List.of());
     Branch branch = entry.getTree().getWinningBranch();
     InputOccurrence staged =
         selectOccurrence(entry.getStagedInputs().getOccurrences(inputId), branch);

@@ -55,7 +55,12 @@ public final class WorkflowTransaction {
     return findInput(inputId) != null;
   }
 
-  /** Returns the last such record, if any. */
+  /** Returns whether {@link #findInput} knows {@code inputId} without another read. */
+  public boolean canFindInput(String inputId) {
+    return inputs.canFindOccurrence(inputId);
+  }
+
+  /** Returns the last record of {@code inputId} on the winning branch, if any. */
   public @Nullable InputOccurrence findInput(String inputId) {
     return inputs.findOccurrence(inputId);
   }

@@ -165,7 +165,10 @@ public final class WorkflowRequest {
       decision.setControlOperation(false);
       return result;
     }
-    if (isStop) {
+    // The retry of a replacing start can write a receipt, and replaces nothing.
+    if (isStop
+        && (policy.stopKind() == RequestPolicy.StopKind.STOP
+            || !originRunId.equals(getOriginRunId(decision.getState())))) {
       StopMarkers.recordStop(decision);
       hasStopMarker = true;
     }

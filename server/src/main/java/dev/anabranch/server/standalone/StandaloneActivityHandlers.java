@@ -12,6 +12,7 @@ import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.workflow.LeaderCall;
+import dev.anabranch.server.workflow.StartLookup;
 import io.temporal.api.activity.v1.ActivityExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeActivityExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeActivityExecutionResponse;
@@ -28,19 +29,11 @@ final class StandaloneActivityHandlers {
 
   static CompletableFuture<StartActivityExecutionResponse> startActivity(
       LeaderCall call, StartActivityExecutionRequest request) {
-    return call.findStartOfEarlierAttempt(request.getRequestId())
-        .thenCompose(
-            search ->
-                call.makeDecision(
-                    decision ->
-                        search
-                            .getVerifiedResult(decision)
-                            .orElseGet(
-                                () ->
-                                    StandaloneActivityStarter.startActivity(
-                                        decision,
-                                        request,
-                                        ActivityIndex.createIndexFields(request)))))
+    return new StartLookup(call, request.getRequestId())
+        .decideStart(
+            (update, table) ->
+                StandaloneActivityStarter.startActivity(
+                    update.getDecision(), request, ActivityIndex.createIndexFields(request), table))
         .thenApply(
             result ->
                 StartActivityExecutionResponse.newBuilder()

@@ -4,20 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.rpc.Code;
-import dev.anabranch.cluster.storage.StoredRows;
-import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
-import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
-import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
-import dev.anabranch.engine.update.UpdateHandler;
-import dev.anabranch.engine.update.Updates;
+import dev.anabranch.engine.update.UpdateDelivery;
+import dev.anabranch.engine.update.UpdateIndex;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.partition.InputOccurrence;
-import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.partition.InputLookup;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.update.UpdateAdmission.Location;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
@@ -25,55 +21,24 @@ import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
-import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Serves the update calls at the partition leader. */
 final class UpdateHandlers {
-  private sealed interface AdmissionAttempt {}
-
-  private record InputLookupRequired(List<String> inputIds) implements AdmissionAttempt {}
-
-  /** {@code delivery} is null unless an earlier run took the update. */
-  private record Admission(StartResult run, @Nullable UpdateDelivery delivery)
-      implements AdmissionAttempt {}
-
   private UpdateHandlers() {}
 
   static CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
       LeaderCall call, UpdateWorkflowExecutionRequest request) {
-    return admitOnce(
-            call,
-            request,
-            call.getCallId(),
-            call.isRetry(),
-            List.of(),
-            decision -> {
-              if (mayHaveMoved(request, decision.getRun())) {
-                UpdateHandler.renewAdmission(decision, getUpdateId(request));
-              } else {
-                UpdateHandler.admitUpdate(decision, request);
-              }
-              return StartResult.fromRun(decision.getRun(), /* started= */ false);
-            })
-        .thenCompose(admission -> requireNamedChain(call, request, admission))
-        .thenCompose(admission -> awaitStage(call, request, admission))
-        .exceptionallyCompose(failure -> findUpdateOfLostRun(call, request, failure));
-  }
-
-  /** Returns whether {@code currentRun} has the update of a request that names another run. */
-  private static boolean mayHaveMoved(UpdateWorkflowExecutionRequest request, RunState currentRun) {
-    String firstRunId = request.getFirstExecutionRunId();
-    return namesOtherRun(request, currentRun.getRunId())
-        && (firstRunId.isEmpty() || firstRunId.equals(Runs.getFirstRunId(currentRun)))
-        && Updates.hasUpdate(currentRun, getUpdateId(request));
+    return new UpdateAdmission(call, request, /* start= */ null)
+        .admitUpdate()
+        .thenCompose(location -> requireNamedChain(call, request, location))
+        .thenCompose(
+            location ->
+                awaitStage(call, request, location)
+                    .thenApply(progress -> requireResponse(progress, request, location)));
   }
 
   private static boolean namesOtherRun(UpdateWorkflowExecutionRequest request, String runId) {
@@ -82,20 +47,20 @@ final class UpdateHandlers {
   }
 
   /** An update moves only within its chain. Another chain can have an update with the same ID. */
-  private static CompletableFuture<Admission> requireNamedChain(
-      LeaderCall call, UpdateWorkflowExecutionRequest request, Admission admission) {
-    if (admission.delivery() != null || !namesOtherRun(request, admission.run().runId())) {
-      return completedFuture(admission);
+  private static CompletableFuture<Location> requireNamedChain(
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Location location) {
+    if (location.delivery() != null || !namesOtherRun(request, location.run().runId())) {
+      return completedFuture(location);
     }
     String namedRunId = request.getWorkflowExecution().getRunId();
     return call.getPartition()
         .readRun(call.getKey(), namedRunId)
-        .thenApply(namedRun -> Runs.getFirstRunId(namedRun).equals(admission.run().firstRunId()))
+        .thenApply(namedRun -> Runs.getFirstRunId(namedRun).equals(location.run().firstRunId()))
         .exceptionallyCompose(
             failure ->
                 ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
                     ? call.getPartition()
-                        .readRun(call.getKey(), admission.run().runId())
+                        .readRun(call.getKey(), location.run().runId())
                         .thenApply(run -> followsDeletedRun(run, namedRunId, getUpdateId(request)))
                     : failedFuture(failure))
         .thenApply(
@@ -103,7 +68,7 @@ final class UpdateHandlers {
               if (!isSameChain) {
                 throw Errors.createRunClosed();
               }
-              return admission;
+              return location;
             });
   }
 
@@ -123,36 +88,6 @@ final class UpdateHandlers {
             .formatted(deletedRunId, run.getRunId(), updateId));
   }
 
-  /** The first attempt of a request that names a rolled-back run can have moved to another run. */
-  private static CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfLostRun(
-      LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
-    String runId =
-        request.getWorkflowExecution().getRunId().isEmpty()
-            ? request.getFirstExecutionRunId()
-            : request.getWorkflowExecution().getRunId();
-    if (runId.isEmpty() || ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND) {
-      return failedFuture(failure);
-    }
-    UpdateRef reference =
-        UpdateRef.newBuilder()
-            .setWorkflowExecution(request.getWorkflowExecution().toBuilder().setRunId(runId))
-            .setUpdateId(getUpdateId(request))
-            .build();
-    UpdateWaiter waiter =
-        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
-    return call.getPartition()
-        .readRun(call.getKey(), runId)
-        .thenCompose(
-            run ->
-                RollbackTermination.LOST_START.matchesEvent(run.getCloseEvent())
-                    ? findReinjectedUpdate(call, waiter, reference, failure)
-                    : failedFuture(failure))
-        .exceptionallyCompose(
-            error ->
-                failedFuture(
-                    ApiException.fromFailure(error).getCode() == Code.NOT_FOUND ? failure : error));
-  }
-
   static CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(
       LeaderCall call, PollWorkflowExecutionUpdateRequest request) {
     UpdateRef reference = request.getUpdateRef();
@@ -160,10 +95,19 @@ final class UpdateHandlers {
         new UpdateWaiter(
             call, reference.getUpdateId(), request.getWaitPolicy().getLifecycleStage());
     return waiter
-        .findUpdate(reference.getWorkflowExecution().getRunId())
-        .exceptionallyCompose(failure -> findReinjectedUpdate(call, waiter, reference, failure))
+        .awaitUpdate(reference.getWorkflowExecution().getRunId())
+        .thenCompose(
+            progress ->
+                progress instanceof UpdateProgress.Missing
+                    ? awaitUpdateOfOtherRun(call, waiter, reference)
+                    : completedFuture(progress))
         .thenApply(
-            response -> {
+            progress -> {
+              UpdateWorkflowExecutionResponse response =
+                  progress.requireResponse(
+                      () ->
+                          Errors.createNotFound(
+                              "update \"%s\" not found".formatted(reference.getUpdateId())));
               var poll =
                   PollWorkflowExecutionUpdateResponse.newBuilder()
                       .setUpdateRef(response.getUpdateRef())
@@ -173,13 +117,25 @@ final class UpdateHandlers {
             });
   }
 
-  /** An update that a losing branch accepted awaits its re-injection, or went to a later run. */
-  private static CompletableFuture<UpdateWorkflowExecutionResponse> findReinjectedUpdate(
-      LeaderCall call, UpdateWaiter waiter, UpdateRef reference, Throwable failure) {
-    if (ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND) {
-      return failedFuture(failure);
-    }
-    return new ReinjectedUpdateLookup(call, waiter, reference).findUpdate(failure);
+  /** Waits for the update in whichever run of the named run's chain has taken it. */
+  private static CompletableFuture<UpdateProgress> awaitUpdateOfOtherRun(
+      LeaderCall call, UpdateWaiter waiter, UpdateRef reference) {
+    Partition partition = call.getPartition();
+    return partition
+        .readRun(call.getKey(), reference.getWorkflowExecution().getRunId())
+        .thenCompose(
+            run ->
+                partition.readRows(
+                    call.getKey(),
+                    rows ->
+                        Optional.ofNullable(
+                            UpdateIndex.findDelivery(
+                                run, reference.getUpdateId(), InputLookup.openTable(rows)))))
+        .thenCompose(
+            delivery ->
+                delivery
+                    .map(waiter::findOriginalUpdate)
+                    .orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
   }
 
   static CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
@@ -192,159 +148,45 @@ final class UpdateHandlers {
       LeaderCall call, ExecuteMultiOperationRequest request, boolean isFirstAttempt) {
     StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
     UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
-    // An SDK's retry has the same request ID, and an application's next call has another.
-    String callId = start.getRequestId() + "/" + getUpdateId(update);
-    return call.findStartOfEarlierAttempt(start.getRequestId())
+    return new UpdateAdmission(call, update, start)
+        .admitUpdate()
         .thenCompose(
-            search ->
-                admitOnce(
-                    call,
-                    update,
-                    callId,
-                    call.isRetry() && isFirstAttempt,
-                    List.of(),
-                    decision ->
-                        search
-                            .getVerifiedResult(decision)
-                            .filter(result -> isReplaced(result, decision.getRun()))
-                            .orElseGet(() -> startAndAdmit(decision, start, update))))
-        .thenCompose(
-            admission ->
-                awaitStage(call, update, admission)
-                    .thenApply(response -> buildMultiOperationResponse(admission.run(), response))
-                    .exceptionallyCompose(
-                        failure ->
+            location ->
+                awaitStage(call, update, location)
+                    .thenCompose(
+                        progress ->
                             isFirstAttempt
-                                    && !admission.run().started()
-                                    && UpdateWaiter.isAbortedByClose(failure)
+                                    && !location.run().started()
+                                    && progress instanceof UpdateProgress.Aborted
                                 ? attemptUpdateWithStart(call, request, /* isFirstAttempt= */ false)
-                                : failedFuture(failure)));
+                                : completedFuture(
+                                    buildMultiOperationResponse(
+                                        location.run(),
+                                        requireResponse(progress, update, location)))));
   }
 
-  private static boolean isReplaced(StartResult start, RunState currentRun) {
-    return start.started() && !start.firstRunId().equals(Runs.getFirstRunId(currentRun));
-  }
-
-  /**
-   * Runs {@code handler} unless an earlier run of the chain took the update. That takes a lookup
-   * only if the chain has an earlier run, and the key of the lookup depends on the state.
-   *
-   * @param isRepetition whether an earlier attempt of the call can have admitted the update, to a
-   *     chain that has ended since
-   */
-  private static CompletableFuture<Admission> admitOnce(
-      LeaderCall call,
-      UpdateWorkflowExecutionRequest request,
-      String callId,
-      boolean isRepetition,
-      List<String> loadedInputIds,
-      Function<Decision, StartResult> handler) {
-    String updateId = getUpdateId(request);
-    String callInputId = InputIds.forCall(callId);
-    return call.<AdmissionAttempt>updateWorkflow(
-            isRepetition
-                ? Stream.concat(loadedInputIds.stream(), Stream.of(callInputId)).toList()
-                : loadedInputIds,
-            update -> {
-              RunState run = update.getDecision().getRun();
-              boolean isInterrupted = isInterruptedByClose(run, updateId);
-              if (isInterrupted && !isRepetition && !loadedInputIds.contains(callInputId)) {
-                return new InputLookupRequired(List.of(callInputId));
-              }
-              InputOccurrence receipt =
-                  isRepetition || isInterrupted ? update.findInput(callInputId) : null;
-              if (receipt != null) {
-                StartResult earlier =
-                    StartResult.fromResponse(
-                        StoredRows.parseRow(
-                            StartWorkflowExecutionResponse.parser(),
-                            receipt.getCallResult().toByteArray()));
-                if (isInterrupted || !earlier.firstRunId().equals(Runs.getFirstRunId(run))) {
-                  return new Admission(earlier, null);
-                }
-              }
-              String firstRunId = request.getFirstExecutionRunId();
-              if ((run.getOrigin().getLineage().getRunIndex() > 0
-                      || run.getOrigin().getEarlierOriginRunIdsCount() > 0)
-                  && (firstRunId.isEmpty() || firstRunId.equals(Runs.getFirstRunId(run)))
-                  && !Updates.hasUpdate(run, updateId)) {
-                List<String> inputIds = Updates.listInputIds(run, updateId);
-                if (!loadedInputIds.equals(inputIds)) {
-                  return new InputLookupRequired(inputIds);
-                }
-                String inputId = Updates.findDeliveredInputId(run, updateId, update::findInput);
-                if (inputId != null) {
-                  InputOccurrence original = Objects.requireNonNull(update.findInput(inputId));
-                  return new Admission(
-                      StartResult.fromRun(run, /* started= */ false),
-                      new UpdateDelivery(
-                          original.getTransitionId(),
-                          Updates.listLaterResetRunIds(run, updateId, inputId)));
-                }
-              }
-              StartResult result = handler.apply(update.getDecision());
-              if (receipt == null && !namesChain(request) && update.getDecision().hasRecords()) {
-                LeaderCall.recordCallResult(update.getDecision(), callId, result.buildResponse());
-              }
-              return new Admission(result, null);
-            })
-        .thenCompose(
-            attempt ->
-                switch (attempt) {
-                  case Admission admission -> completedFuture(admission);
-                  case InputLookupRequired lookup ->
-                      admitOnce(call, request, callId, isRepetition, lookup.inputIds(), handler);
-                });
-  }
-
-  /** Returns whether {@code run} has closed between the update's acceptance and its completion. */
-  private static boolean isInterruptedByClose(RunState run, String updateId) {
-    PendingUpdate pending = Updates.findPendingUpdate(run, updateId);
-    return !Runs.isOpen(run) && pending != null && Updates.isAccepted(pending);
-  }
-
-  private static boolean namesChain(UpdateWorkflowExecutionRequest request) {
-    return !request.getFirstExecutionRunId().isEmpty()
-        || !request.getWorkflowExecution().getRunId().isEmpty();
-  }
-
-  private static StartResult startAndAdmit(
-      Decision decision,
-      StartWorkflowExecutionRequest start,
-      UpdateWorkflowExecutionRequest update) {
-    RunState run = decision.getRun();
-    boolean isRepeatedStart = StartHandler.isStartedBy(run, start.getRequestId());
-    if (Updates.hasUpdate(run, getUpdateId(update))
-        && (isRepeatedStart
-            || !StartHandler.terminatesOpenRun(start)
-            || Updates.findCompletedUpdate(run, getUpdateId(update)) != null)) {
-      PendingUpdate pending = Updates.findPendingUpdate(run, getUpdateId(update));
-      if (Runs.isOpen(run) || pending == null || isRepeatedStart) {
-        UpdateHandler.renewAdmission(decision, getUpdateId(update));
-        return StartResult.fromRun(run, isRepeatedStart);
-      }
-    }
-    StartResult result =
-        MultiOperationErrors.runStart(() -> StartHandler.startWorkflow(decision, start));
-    return MultiOperationErrors.runUpdate(
-        () -> {
-          // The retry of a start whose run is deleted must not update a later run.
-          decision.requireRunOfChain("", result.firstRunId());
-          UpdateHandler.admitUpdate(decision, update);
-          return StartResult.fromRun(decision.getRun(), result.started());
-        });
-  }
-
-  private static CompletableFuture<UpdateWorkflowExecutionResponse> awaitStage(
-      LeaderCall call, UpdateWorkflowExecutionRequest request, Admission admission) {
+  private static CompletableFuture<UpdateProgress> awaitStage(
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Location location) {
     UpdateWaiter waiter =
         new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
-    UpdateDelivery delivery = admission.delivery();
+    UpdateDelivery delivery = location.delivery();
     if (delivery == null) {
-      return waiter.awaitAdmittedUpdate(admission.run().runId());
+      return waiter.awaitUpdate(location.run().runId());
     }
     return waiter.findUpdateOfChain(
-        delivery, admission.run().firstRunId(), request.getWorkflowExecution().getRunId());
+        delivery, location.run().firstRunId(), request.getWorkflowExecution().getRunId());
+  }
+
+  /** An admitted update is missing after a rollback, or once its rejection has expired. */
+  private static UpdateWorkflowExecutionResponse requireResponse(
+      UpdateProgress progress, UpdateWorkflowExecutionRequest request, Location location) {
+    return progress.requireResponse(
+        () ->
+            location.isCurrentChain()
+                ? new ApiException(
+                    Code.UNAVAILABLE,
+                    "Update %s must be sent again.".formatted(getUpdateId(request)))
+                : Errors.createRunClosed());
   }
 
   private static ExecuteMultiOperationResponse buildMultiOperationResponse(

@@ -11,6 +11,7 @@ import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.update.UpdateDelivery;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -36,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
  * continue-as-new moves to the next run.
  */
 final class UpdateWaiter {
-  private static final String ABORTED_MESSAGE = "workflow update was aborted by closing workflow";
   private static final Failure RUN_CLOSED_FAILURE =
       Failure.newBuilder()
           .setMessage(
@@ -58,7 +58,7 @@ final class UpdateWaiter {
 
   /** The progress of an update. It can wait for a second site, so it does not refer to a state. */
   private interface ProgressReport {
-    CompletableFuture<UpdateWorkflowExecutionResponse> createResponse();
+    CompletableFuture<UpdateProgress> readProgress();
   }
 
   UpdateWaiter(
@@ -68,16 +68,11 @@ final class UpdateWaiter {
     this.awaitedStage = awaitedStage;
   }
 
-  /** Returns whether {@code failure} says that the chain closed before it accepted the update. */
-  static boolean isAbortedByClose(Throwable failure) {
-    return ApiException.fromFailure(failure).getStatus().getMessage().equals(ABORTED_MESSAGE);
-  }
-
   /**
    * Waits for the update of {@code delivery}, in the chain {@code firstRunId}. A {@code
    * requestedRunId} of another chain gets the update of that run instead.
    */
-  CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfChain(
+  CompletableFuture<UpdateProgress> findUpdateOfChain(
       UpdateDelivery delivery, String firstRunId, String requestedRunId) {
     Partition partition = call.getPartition();
     CompletableFuture<Boolean> isSameChain =
@@ -87,13 +82,13 @@ final class UpdateWaiter {
                 .readRun(call.getKey(), requestedRunId)
                 .thenApply(run -> Runs.getFirstRunId(run).equals(firstRunId));
     return isSameChain.thenCompose(
-        isSame -> isSame ? findOriginalUpdate(delivery) : findUpdate(requestedRunId));
+        isSame -> isSame ? findOriginalUpdate(delivery) : awaitUpdate(requestedRunId));
   }
 
   /** Waits for the update of {@code delivery} in the last run that received it. */
-  CompletableFuture<UpdateWorkflowExecutionResponse> findOriginalUpdate(UpdateDelivery delivery) {
+  CompletableFuture<UpdateProgress> findOriginalUpdate(UpdateDelivery delivery) {
     if (delivery.resetRunIds().isEmpty()) {
-      return findOriginalRunId(delivery.transitionId()).thenCompose(this::findUpdate);
+      return findOriginalRunId(delivery.transitionId()).thenCompose(this::awaitUpdate);
     }
     return call.getPartition()
         .getHistoryReader()
@@ -118,14 +113,13 @@ final class UpdateWaiter {
   }
 
   /** A run keeps the failure of a rejection only until its next workflow task completes. */
-  private CompletableFuture<UpdateWorkflowExecutionResponse> awaitUpdateOfResetRun(RunState run) {
-    ApiException missingError = Errors.createNotFound(REJECTED_AFTER_RESET_FAILURE.getMessage());
-    return awaitUpdate(run.getRunId(), missingError)
-        .exceptionallyCompose(
-            failure ->
-                ApiException.fromFailure(failure).getStatus().equals(missingError.getStatus())
-                    ? completedFuture(buildResponse(run, toOutcome(REJECTED_AFTER_RESET_FAILURE)))
-                    : failedFuture(failure));
+  private CompletableFuture<UpdateProgress> awaitUpdateOfResetRun(RunState run) {
+    return awaitUpdate(run.getRunId())
+        .thenApply(
+            progress ->
+                progress instanceof UpdateProgress.Missing
+                    ? reportOutcome(run, toOutcome(REJECTED_AFTER_RESET_FAILURE))
+                    : progress);
   }
 
   private CompletableFuture<String> findOriginalRunId(TransitionId originalId) {
@@ -148,28 +142,15 @@ final class UpdateWaiter {
             : failure);
   }
 
-  /** A re-injection can admit the update to a run that the same transition has reopened. */
+  /** Release 0.3.0 re-injected updates, also into a run that the same transition reopened. */
   private String getRunIdOfUpdate(Transition transition) {
     return Transitions.findRunId(
         transition,
         record -> record.getUpdateAdmitted().getRequest().getMeta().getUpdateId().equals(updateId));
   }
 
-  /** Waits for an update that the same call admitted to the run {@code runId}. */
-  CompletableFuture<UpdateWorkflowExecutionResponse> awaitAdmittedUpdate(String runId) {
-    // A rollback removed the update, or its rejection has expired. A retry admits it again.
-    return awaitUpdate(
-        runId,
-        new ApiException(Code.UNAVAILABLE, "Update %s must be sent again.".formatted(updateId)));
-  }
-
   /** Waits for an update of the run {@code runId}, or of the current run if that is empty. */
-  CompletableFuture<UpdateWorkflowExecutionResponse> findUpdate(String runId) {
-    return awaitUpdate(runId, Errors.createNotFound("update \"%s\" not found".formatted(updateId)));
-  }
-
-  private CompletableFuture<UpdateWorkflowExecutionResponse> awaitUpdate(
-      String runId, ApiException missingError) {
+  CompletableFuture<UpdateProgress> awaitUpdate(String runId) {
     Partition partition = call.getPartition();
     return partition
         .awaitWorkflow(
@@ -180,19 +161,16 @@ final class UpdateWaiter {
             snapshot -> {
               RunState run = snapshot.state().getRun();
               ProgressReport report =
-                  isNamedBy(run, runId)
-                      ? prepareReport(run, missingError)
-                      : () -> reportEarlierRun(runId, missingError);
+                  isNamedBy(run, runId) ? prepareReport(run) : () -> reportEarlierRun(runId);
               call.setObservedTip(snapshot.state().getTipId());
-              return report.createResponse();
+              return report.readProgress();
             });
   }
 
-  private CompletableFuture<UpdateWorkflowExecutionResponse> reportEarlierRun(
-      String runId, ApiException missingError) {
+  private CompletableFuture<UpdateProgress> reportEarlierRun(String runId) {
     return call.getPartition()
         .readRun(call.getKey(), runId)
-        .thenCompose(run -> prepareReport(run, missingError).createResponse());
+        .thenCompose(run -> prepareReport(run).readProgress());
   }
 
   private static boolean isNamedBy(RunState currentRun, String runId) {
@@ -208,32 +186,32 @@ final class UpdateWaiter {
         || getStage(update).getNumber() >= awaitedStage.getNumber();
   }
 
-  private ProgressReport prepareReport(RunState run, ApiException missingError) {
+  private ProgressReport prepareReport(RunState run) {
     RunState runIds = removePayloads(run);
     CompletedUpdate completed = Updates.findCompletedUpdate(run, updateId);
     if (completed != null) {
       return () ->
-          readOutcome(runIds, completed).thenApply(outcome -> buildResponse(runIds, outcome));
+          readOutcome(runIds, completed).thenApply(outcome -> reportOutcome(runIds, outcome));
     }
     PendingUpdate pending = Updates.findPendingUpdate(run, updateId);
     if (pending == null) {
       UpdateRejected rejected =
           Runs.findFirst(run.getRejectedUpdatesList(), each -> each.getUpdateId().equals(updateId));
       return rejected == null
-          ? () -> failedFuture(missingError)
-          : () -> completedFuture(buildResponse(runIds, toOutcome(rejected.getFailure())));
+          ? () -> completedFuture(new UpdateProgress.Missing())
+          : () -> completedFuture(reportOutcome(runIds, toOutcome(rejected.getFailure())));
     }
     if (Runs.isOpen(run)) {
       var response = createResponse(run).setStage(getStage(pending)).build();
-      return () -> completedFuture(response);
+      return () -> completedFuture(new UpdateProgress.Found(response));
     }
     if (Updates.isAccepted(pending)) {
-      return () -> completedFuture(buildResponse(runIds, toOutcome(RUN_CLOSED_FAILURE)));
+      return () -> completedFuture(reportOutcome(runIds, toOutcome(RUN_CLOSED_FAILURE)));
     }
     String nextRunId = CloseEvents.getNextRunId(run.getCloseEvent());
     return nextRunId.isEmpty()
-        ? () -> failedFuture(Errors.createNotFound(ABORTED_MESSAGE))
-        : () -> awaitUpdate(nextRunId, missingError);
+        ? () -> completedFuture(new UpdateProgress.Aborted())
+        : () -> awaitUpdate(nextRunId);
   }
 
   /** Keeps what a response and {@link LeaderCall#setSourceRun} need. */
@@ -269,12 +247,13 @@ final class UpdateWaiter {
     return Outcome.newBuilder().setFailure(failure).build();
   }
 
-  private UpdateWorkflowExecutionResponse buildResponse(RunState run, Outcome outcome) {
+  private UpdateProgress reportOutcome(RunState run, Outcome outcome) {
     call.setSourceRun(run);
-    return createResponse(run)
-        .setStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED)
-        .setOutcome(outcome)
-        .build();
+    return new UpdateProgress.Found(
+        createResponse(run)
+            .setStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED)
+            .setOutcome(outcome)
+            .build());
   }
 
   private UpdateWorkflowExecutionResponse.Builder createResponse(RunState run) {

@@ -12,6 +12,7 @@ import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.versioning.VersionIds;
@@ -45,6 +46,7 @@ import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the client calls that start, change and read one workflow. */
@@ -63,25 +65,22 @@ final class ExecutionHandlers {
     endpoint.register(WorkflowMethods.GET_HISTORY_REVERSE, ExecutionHandlers::getHistoryReverse);
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
   private static CompletableFuture<StartWorkflowExecutionResponse> startWorkflow(
       LeaderCall call, StartWorkflowExecutionRequest request) {
-    return call.findStartOfEarlierAttempt(request.getRequestId())
-        .thenCompose(
-            search ->
-                call.updateWorkflowAndAwait(update -> decideStart(call, update, request, search)));
+    return new StartLookup(call, request.getRequestId())
+        .decideStart((update, table) -> decideStart(call, update, request, table))
+        .thenCompose(Function.identity());
   }
 
   private static CompletableFuture<StartWorkflowExecutionResponse> decideStart(
       LeaderCall call,
       WorkflowTransaction update,
       StartWorkflowExecutionRequest request,
-      StartSearch search) {
+      InputIndex table) {
     Decision decision = update.getDecision();
     String eagerVersionId = VersionIds.fromOptions(request.getEagerWorkerDeploymentOptions());
-    StartResult result =
-        search
-            .getVerifiedResult(decision)
-            .orElseGet(() -> StartHandler.startWorkflow(decision, request));
+    StartResult result = StartHandler.startWorkflow(decision, request, table);
     if (!result.started() && decision.hasOpenRun()) {
       // The run that the client is given must not turn out to have closed before the request.
       decision.claimVersion();

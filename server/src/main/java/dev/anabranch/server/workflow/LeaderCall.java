@@ -5,9 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.activity.MultiSiteSteps;
-import dev.anabranch.engine.run.StartResult;
+import dev.anabranch.engine.request.RequestReceipts;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
@@ -16,11 +15,7 @@ import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.matching.StartedTask;
-import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.CallReceipt;
-import dev.anabranch.protocol.transition.TransitionRecord;
-import dev.anabranch.protocol.transition.VersionClaimed;
 import dev.anabranch.server.matching.OverdueQueues;
 import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
@@ -33,7 +28,6 @@ import io.temporal.api.common.v1.ActivityType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -136,56 +130,19 @@ public final class LeaderCall {
     return updateWorkflow(
         List.of(inputId),
         update -> {
-          InputOccurrence earlier = update.findInput(inputId);
+          R earlier = RequestReceipts.findResult(update::findInput, inputId, resultParser);
           if (earlier != null) {
             if (MultiSiteSteps.isEnabled(update.getDecision().getContext().settings())) {
               // The earlier attempt can have failed while it waited for its confirmation.
               update.getDecision().claimVersion();
               update.getConfirmationWait().requireConfirmation();
             }
-            return StoredRows.parseRow(resultParser, earlier.getCallResult().toByteArray());
+            return earlier;
           }
           R result = handler.apply(update);
-          recordCallResult(update.getDecision(), getCallId(), result);
+          RequestReceipts.recordResult(update.getDecision(), inputId, result);
           return result;
         });
-  }
-
-  /** Stores {@code result} with {@code decision}, for a repetition of the call {@code callId}. */
-  public static void recordCallResult(Decision decision, String callId, Message result) {
-    decision.appendRecord(
-        TransitionRecord.newBuilder()
-            .setVersionClaimed(VersionClaimed.getDefaultInstance())
-            .setCall(CallReceipt.newBuilder().setCallId(callId).setResult(result.toByteString())));
-  }
-
-  /**
-   * Searches all runs of the winning branch for the start or reset {@code requestId}. The engine
-   * knows only the current run.
-   */
-  public CompletableFuture<StartSearch> findEarlierStart(String requestId) {
-    return getPartition()
-        .getWriteLease()
-        .awaitWritable(key.namespaceId())
-        .thenCompose(_ -> getPartition().readWorkflow(key))
-        .thenCompose(
-            snapshot -> {
-              String originRunId = StartSearch.getOriginRunId(snapshot.state());
-              CompletableFuture<Optional<StartResult>> search =
-                  snapshot.tree().isEmpty()
-                      ? completedFuture(Optional.empty())
-                      : getPartition()
-                          .readRows(
-                              key, rows -> RequestSearch.findStart(rows, snapshot, requestId));
-              return search.thenApply(result -> new StartSearch(requestId, result, originRunId));
-            });
-  }
-
-  /** Like {@link #findEarlierStart}, but reads nothing for the first attempt of a call. */
-  public CompletableFuture<StartSearch> findStartOfEarlierAttempt(String requestId) {
-    return isRetry()
-        ? findEarlierStart(requestId)
-        : completedFuture(new StartSearch(requestId, Optional.empty(), null));
   }
 
   /**

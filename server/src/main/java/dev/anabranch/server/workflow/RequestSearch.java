@@ -1,19 +1,15 @@
 package dev.anabranch.server.workflow;
 
 import com.google.protobuf.Message;
-import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.run.StartHandler;
-import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
@@ -29,9 +25,7 @@ import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UnpauseActivityRequest;
 import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Searches all runs and branches of one workflow ID for the effect of a request. Blocking. */
@@ -74,27 +68,6 @@ final class RequestSearch {
       // Without an index of a request's ID, any transition of this site can be its effect.
       default -> hasLocalRecord(_ -> true);
     };
-  }
-
-  /** Returns the result of the start or reset {@code requestId} on the winning branch. */
-  static Optional<StartResult> findStart(
-      WorkflowRows rows, WorkflowSnapshot snapshot, String requestId) {
-    StartResult currentResult =
-        StartHandler.findEarlierResult(snapshot.state().getRun(), requestId);
-    if (currentResult != null) {
-      return Optional.of(currentResult);
-    }
-    Branch branch = snapshot.getBranch();
-    List<StartResult> results = new ArrayList<>(1);
-    rows.hasRunRecord(
-        record -> {
-          StartResult result = StartHandler.findEarlierResult(record.getRun(), requestId);
-          return result != null
-              && record.getFate() == RunFate.RUN_FATE_SUPERSEDED
-              && branch.contains(record.getTransitionId())
-              && results.add(result);
-        });
-    return results.stream().findFirst();
   }
 
   private boolean hasInput(String inputId) {

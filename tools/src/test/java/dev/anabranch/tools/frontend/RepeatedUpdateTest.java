@@ -37,7 +37,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates and starts that meet a later run, another chain of runs or another site. */
 class RepeatedUpdateTest {
@@ -173,9 +172,6 @@ class RepeatedUpdateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A call that writes nothing stores no receipt",
-      withExceptions = AssertionError.class)
   void retryOfAnUpdateWithStartThatJoinedAnAcceptedUpdateStartsNoRun() {
     ManualWorker worker = new ManualWorker(scenario, "east", "worker");
     east.startWorkflow(WORKFLOW_ID);

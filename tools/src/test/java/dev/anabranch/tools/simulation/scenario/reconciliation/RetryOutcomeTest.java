@@ -168,7 +168,6 @@ class RetryOutcomeTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "The call receipt is not read", withExceptions = AssertionError.class)
   void retryOfAnUpdateWithStartDoesNotUpdateALaterChain() {
     east.startWorker();
     var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();

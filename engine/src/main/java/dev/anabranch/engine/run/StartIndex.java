@@ -1,0 +1,67 @@
+package dev.anabranch.engine.run;
+
+import com.google.common.collect.ImmutableSet;
+import dev.anabranch.engine.request.RequestReceipts;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.InputIndex;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.RequestResult;
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.RunStartedOrBuilder;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the retry of a start or a reset. The state names the requests of the last run, so a
+ * request enters the request table only when its run is replaced, and a first start writes no row.
+ */
+public final class StartIndex {
+  private StartIndex() {}
+
+  /** Returns the result that the request {@code requestId} has had on the branch, if any. */
+  public static @Nullable StartResult findResult(
+      WorkflowState state, String requestId, InputIndex table) {
+    for (RunState run : List.of(state.getRun(), state.getDeletedRun())) {
+      StartResult result = StartHandler.findEarlierResult(run, requestId);
+      if (result != null) {
+        return result;
+      }
+    }
+    RequestResult stored =
+        RequestReceipts.findResult(table, InputIds.forStart(requestId), RequestResult.parser());
+    return stored == null ? null : StartResult.fromStored(stored);
+  }
+
+  /** Returns whether an earlier release, which wrote no entry, can have replaced a run. */
+  public static boolean hasUnlistedStarts(WorkflowState state) {
+    RunState run = state.hasRun() ? state.getRun() : state.getDeletedRun();
+    return run.hasOrigin()
+        && (!run.getOrigin().hasRequestScope()
+            || run.getOrigin().getRequestScope().getHasUnlistedStarts());
+  }
+
+  /** Makes the run of a start or a reset current, and lists the requests of the replaced run. */
+  static void appendOrigin(Decision decision, RunStarted.Builder origin) {
+    RunState replacedRun = decision.getRun();
+    origin.getRequestScopeBuilder().setHasUnlistedStarts(hasUnlistedStarts(decision.getState()));
+    decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
+    for (String requestId : listRequestIds(replacedRun.getOrigin())) {
+      StartResult result = StartHandler.findEarlierResult(replacedRun, requestId);
+      if (result != null && !listRequestIds(origin).contains(requestId)) {
+        recordResult(decision, requestId, result);
+      }
+    }
+  }
+
+  static void recordResult(Decision decision, String requestId, StartResult result) {
+    RequestReceipts.recordResult(decision, InputIds.forStart(requestId), result.toStored());
+  }
+
+  private static Set<String> listRequestIds(RunStartedOrBuilder origin) {
+    return ImmutableSet.of(origin.getRequestId(), origin.getFirstRequestId());
+  }
+}
