@@ -56,10 +56,10 @@ groups:
           summary: "{{ $labels.peer }} is {{ $value | humanizeDuration }} behind {{ $labels.site }}"
           description: "A forced failover would roll back that much. Check the link and the standby site."
       - alert: AnabranchHistoryRolledBack
-        expr: sum by (site) (increase(anabranch_reconciliation_switches_total[10m])) > 0
+        expr: sum by (site, namespace) (increase(anabranch_reconciliation_switches_total[10m])) > 0
         labels: {severity: info}
         annotations:
-          summary: "Histories at {{ $labels.site }} have switched branches"
+          summary: "Histories of namespace {{ $labels.namespace }} at {{ $labels.site }} have switched branches"
           description: "Run `anabranch rollback steps` to see the steps that can have run twice."
       - alert: AnabranchInputsPending
         expr: sum by (site) (anabranch_reconciliation_inputs_pending) > 0
@@ -69,16 +69,22 @@ groups:
           summary: "{{ $value }} inputs at {{ $labels.site }} await re-injection"
           description: "The active site re-injects them once it has the losing branches. Check replication."
       - alert: AnabranchLateSignals
-        expr: sum by (site) (increase(anabranch_reconciliation_signals_late_total[30m])) > 0
+        expr: sum by (site, namespace) (increase(anabranch_reconciliation_signals_late_total[30m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Re-injected signals at {{ $labels.site }} found no open run"
+          summary: "Re-injected signals of namespace {{ $labels.namespace }} at {{ $labels.site }} found no open run"
           description: "Run `anabranch rollback late-signals`, and deliver those that matter."
-      - alert: AnabranchInputsDropped
-        expr: sum by (site) (increase(anabranch_reconciliation_inputs_dropped_total[30m])) > 0
+      - alert: AnabranchRunsReopened
+        expr: sum by (site, namespace) (increase(anabranch_reconciliation_runs_reopened_total[30m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Acknowledged updates, cancellations or terminations have no effect at {{ $labels.site }}"
+          summary: "Re-injected signals of namespace {{ $labels.namespace }} at {{ $labels.site }} have reopened closed runs"
+          description: "Run `anabranch rollback list`. Clients can have read results that the new runs replace."
+      - alert: AnabranchInputsDropped
+        expr: sum by (site, namespace) (increase(anabranch_reconciliation_inputs_dropped_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Acknowledged control operations of namespace {{ $labels.namespace }} have rolled back at {{ $labels.site }}"
           description: "Run `anabranch rollback dropped-inputs`, and tell their senders."
       - alert: AnabranchStepsStalled
         expr: sum by (site) (anabranch_reconciliation_steps_stalled) > 0

@@ -23,6 +23,10 @@ final class GapPrinter {
   }
 
   static String describeGap(ReportGap gap) {
+    return "%s (namespace %s)".formatted(describeCause(gap), gap.getNamespace());
+  }
+
+  private static String describeCause(ReportGap gap) {
     String writes =
         "what %s wrote from %s to %s"
             .formatted(
@@ -40,6 +44,7 @@ final class GapPrinter {
       case REPORT_GAP_KIND_DROPPED_INPUTS_DELETED ->
           "dropped inputs were deleted with their runs, the last at %s; `anabranch rollback list` has their IDs"
               .formatted(formatTime(gap.getEndTime()));
+      case REPORT_GAP_KIND_NAMESPACE_NOT_STORED -> "only other sites have this report";
       case REPORT_GAP_KIND_UNSPECIFIED, UNRECOGNIZED ->
           "the server reports the unknown gap kind " + gap.getKindValue();
     };

@@ -47,6 +47,7 @@ final class NamespacePrinter {
     printField(output, "Retention", formatDuration(settings.getRetention()));
     if (namespace.getReplicated()) {
       printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");
+      printField(output, "Keep runs closed", settings.getKeepRunsClosed() ? "on" : "off");
       printField(output, "Multi-site", describeDurability(settings));
       printField(
           output,

@@ -45,7 +45,7 @@ final class RepeatedStepsCommand implements Runnable {
       description = "Print CSV. Reasons why it is incomplete go to standard error.")
   private boolean csv;
 
-  @Mixin private NamespaceOption namespace;
+  @Mixin private ReportNamespaces namespaces;
   @Mixin private AdminOptions admin;
   @Spec private CommandSpec command;
 
@@ -64,18 +64,21 @@ final class RepeatedStepsCommand implements Runnable {
 
   private ListRepeatedStepsResponse readReport(AdminServiceBlockingStub stub) {
     ListRepeatedStepsRequest.Builder firstRequest =
-        ListRepeatedStepsRequest.newBuilder()
-            .setNamespace(namespace.getName())
-            .setWorkflowId(workflowId);
+        ListRepeatedStepsRequest.newBuilder().setWorkflowId(workflowId);
+
     if (maxAge != null) {
       firstRequest.setSinceTime(
           Timestamps.fromMillis(Math.max(0, System.currentTimeMillis() - maxAge.toMillis())));
     }
-    ListRepeatedStepsResponse report =
-        ReportPages.readRepeatedSteps(
-            firstRequest.build(),
-            request ->
-                stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listRepeatedSteps(request));
+    ListRepeatedStepsResponse.Builder report = ListRepeatedStepsResponse.newBuilder();
+    namespaces.mergeReports(
+        stub,
+        report,
+        name ->
+            ReportPages.readRepeatedSteps(
+                firstRequest.setNamespace(name).build(),
+                request ->
+                    stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listRepeatedSteps(request)));
     List<RepeatedStep> steps =
         report.getStepsList().stream()
             .filter(step -> activityType.isEmpty() || activityType.equals(step.getActivityType()))
@@ -83,6 +86,6 @@ final class RepeatedStepsCommand implements Runnable {
                 Comparator.comparing(
                     step -> step.getExecutions(0).getStartTime(), Timestamps.comparator()))
             .toList();
-    return report.toBuilder().clearSteps().addAllSteps(steps).build();
+    return report.clearSteps().addAllSteps(steps).build();
   }
 }

@@ -28,7 +28,8 @@ final class RepeatedStepsPrinter {
   private static final int MAX_TABLE_PAYLOAD_LENGTH = 48;
   private static final int MIN_CSV_EXECUTION_COUNT = 2;
   private static final ImmutableList<String> STEP_COLUMNS =
-      ImmutableList.of("workflow_id", "activity_type", "outcome", "input", "execution_count");
+      ImmutableList.of(
+          "workflow_id", "activity_type", "outcome", "input", "execution_count", "namespace");
   private static final ImmutableList<String> EXECUTION_COLUMNS =
       ImmutableList.of(
           "site",
@@ -52,6 +53,7 @@ final class RepeatedStepsPrinter {
   static void printTable(ListRepeatedStepsResponse report, PrintWriter output) {
     TextTable table =
         new TextTable(
+            "NAMESPACE",
             "WORKFLOW ID",
             "STEP",
             "OUTCOME",
@@ -66,6 +68,7 @@ final class RepeatedStepsPrinter {
         StepExecution execution = step.getExecutions(index);
         String outcome = formatEnum(step.getOutcome()) + " x" + step.getExecutionCount();
         table.addRow(
+            index == 0 ? step.getNamespace() : "",
             index == 0
                 ? removeControls(step.getWorkflowId())
                 : formatOtherWorkflowId(step, execution),
@@ -145,7 +148,8 @@ final class RepeatedStepsPrinter {
         step.getActivityType(),
         formatEnum(step.getOutcome()),
         formatPayloads(step.getExecutions(0).getInput()),
-        Integer.toString(step.getExecutionCount()));
+        Integer.toString(step.getExecutionCount()),
+        step.getNamespace());
     for (StepExecution execution : step.getExecutionsList()) {
       Collections.addAll(
           cells,

@@ -1,18 +1,22 @@
 package dev.anabranch.cli.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static dev.anabranch.cli.admin.AdminOptions.CALL_TIMEOUT;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
+import dev.anabranch.protocol.admin.RollbackCursors;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.reconciliation.ReportGap;
 import dev.anabranch.protocol.reconciliation.ReportGapKind;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -38,6 +42,13 @@ public final class RollbackCommand {
   private RollbackCommand() {}
 
   private static ListLateSignalsResponse.Builder readUndeliveredInputs(
+      AdminServiceBlockingStub stub, ReportNamespaces namespaces) {
+    ListLateSignalsResponse.Builder inputs = ListLateSignalsResponse.newBuilder();
+    namespaces.mergeReports(stub, inputs, name -> readUndeliveredInputs(stub, name));
+    return inputs;
+  }
+
+  private static ListLateSignalsResponse readUndeliveredInputs(
       AdminServiceBlockingStub stub, String namespace) {
     ListLateSignalsRequest.Builder request =
         ListLateSignalsRequest.newBuilder().setNamespace(namespace);
@@ -48,7 +59,7 @@ public final class RollbackCommand {
       allPages.mergeFrom(page);
       request.setPageToken(page.getNextPageToken());
     } while (!request.getPageToken().isEmpty());
-    return allPages.clearNextPageToken();
+    return allPages.clearNextPageToken().build();
   }
 
   private static List<ReportGap> listGapsOfWrites(ListLateSignalsResponse.Builder inputs) {
@@ -85,39 +96,78 @@ public final class RollbackCommand {
         description = "Continue after the cursor in an earlier --json result.")
     private String cursor = "";
 
-    @Mixin private NamespaceOption namespace;
+    @Mixin private ReportNamespaces namespaces;
     @Mixin private AdminOptions admin;
 
     @Override
     public void run() {
-      admin.printResult(admin.openStub(this::readPages), RollbackPrinter::printRollbacks);
+      admin.printResult(admin.openStub(this::readRollbacks), RollbackPrinter::printRollbacks);
     }
 
-    /** Returns all pages as one. With {@code --follow} it prints each page and never returns. */
-    private ListRollbacksResponse readPages(AdminServiceBlockingStub stub) {
-      ListRollbacksRequest.Builder request =
-          ListRollbacksRequest.newBuilder()
-              .setNamespace(namespace.getName())
-              .setWorkflowId(workflowId)
-              .setCursor(ByteString.copyFrom(Base64.getDecoder().decode(cursor)));
-      ListRollbacksResponse.Builder allPages = ListRollbacksResponse.newBuilder();
+    /** With {@code --follow} it prints the new records after each read, and never returns. */
+    private ListRollbacksResponse readRollbacks(AdminServiceBlockingStub stub) {
+      ListRollbacksResponse report =
+          readAfter(stub, ByteString.copyFrom(Base64.getDecoder().decode(cursor)));
       int printedGapCount = 0;
-      while (true) {
-        ListRollbacksResponse page =
-            stub.withDeadlineAfter(CALL_TIMEOUT).listRollbacks(request.build());
-        request.setCursor(page.getCursor());
-        if (!follow) {
-          allPages.addAllRollbacks(page.getRollbacksList()).setCursor(page.getCursor());
-          if (!page.getHasMore()) {
-            return allPages.addAllGaps(page.getGapsList()).build();
-          }
-        } else if (page.getRollbacksCount() > 0 || page.getGapsCount() != printedGapCount) {
-          printedGapCount = page.getGapsCount();
-          admin.printResult(page, RollbackPrinter::printUpdate);
-        } else if (!page.getHasMore()) {
+      while (follow) {
+        if (report.getRollbacksCount() > 0 || report.getGapsCount() != printedGapCount) {
+          printedGapCount = report.getGapsCount();
+          admin.printResult(report, RollbackPrinter::printUpdate);
+        } else if (!report.getHasMore()) {
           Uninterruptibles.sleepUninterruptibly(FOLLOW_INTERVAL);
         }
+        report = readAfter(stub, report.getCursor());
       }
+      return report;
+    }
+
+    private ListRollbacksResponse readAfter(AdminServiceBlockingStub stub, ByteString start) {
+      ListRollbacksResponse.Builder report = ListRollbacksResponse.newBuilder();
+      if (namespaces.isSingleNamespace()) {
+        namespaces.mergeReports(stub, report, name -> readPages(stub, name, start));
+        return report.build();
+      }
+      RollbackCursors.Builder cursors = parseCursors(start).toBuilder();
+      namespaces.mergeReports(
+          stub,
+          report,
+          name -> {
+            ListRollbacksResponse pages =
+                readPages(
+                    stub, name, cursors.getCursorsByNamespaceOrDefault(name, ByteString.EMPTY));
+            cursors.putCursorsByNamespace(name, pages.getCursor());
+            return pages;
+          });
+      return report.setCursor(cursors.build().toByteString()).build();
+    }
+
+    private static RollbackCursors parseCursors(ByteString bytes) {
+      String message = "--cursor is not from a list of all namespaces. Name its namespace with -n.";
+      try {
+        RollbackCursors cursors = RollbackCursors.parseFrom(bytes);
+        checkArgument(bytes.isEmpty() || cursors.getCursorsByNamespaceCount() > 0, message);
+        return cursors;
+      } catch (InvalidProtocolBufferException exception) {
+        throw new IllegalArgumentException(message, exception);
+      }
+    }
+
+    /** Returns all pages as one, or with {@code --follow} the next page. */
+    private ListRollbacksResponse readPages(
+        AdminServiceBlockingStub stub, String namespace, ByteString start) {
+      ListRollbacksRequest.Builder request =
+          ListRollbacksRequest.newBuilder()
+              .setNamespace(namespace)
+              .setWorkflowId(workflowId)
+              .setCursor(start);
+      List<RollbackRecord> records = new ArrayList<>();
+      ListRollbacksResponse page;
+      do {
+        page = stub.withDeadlineAfter(CALL_TIMEOUT).listRollbacks(request.build());
+        records.addAll(page.getRollbacksList());
+        request.setCursor(page.getCursor());
+      } while (page.getHasMore() && !follow);
+      return page.toBuilder().clearRollbacks().addAllRollbacks(records).build();
     }
   }
 
@@ -125,13 +175,13 @@ public final class RollbackCommand {
       name = "late-signals",
       description = "List the re-injected signals that found their workflow closed.")
   static final class LateSignalsCommand implements Runnable {
-    @Mixin private NamespaceOption namespace;
+    @Mixin private ReportNamespaces namespaces;
     @Mixin private AdminOptions admin;
 
     @Override
     public void run() {
       ListLateSignalsResponse.Builder inputs =
-          admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
+          admin.openStub(stub -> readUndeliveredInputs(stub, namespaces));
       List<ReportGap> gaps = listGapsOfWrites(inputs);
       admin.printResult(
           inputs.clearDroppedInputs().clearGaps().addAllGaps(gaps).build(),
@@ -142,15 +192,15 @@ public final class RollbackCommand {
   @Command(
       name = "dropped-inputs",
       description =
-          "List the acknowledged updates, cancellations and terminations that rolled back for good.")
+          "List the control operations that rolled back although they can have been acknowledged. --json has their payloads.")
   static final class DroppedInputsCommand implements Runnable {
-    @Mixin private NamespaceOption namespace;
+    @Mixin private ReportNamespaces namespaces;
     @Mixin private AdminOptions admin;
 
     @Override
     public void run() {
       ListLateSignalsResponse.Builder inputs =
-          admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
+          admin.openStub(stub -> readUndeliveredInputs(stub, namespaces));
       List<ReportGap> gaps = new ArrayList<>(listGapsOfWrites(inputs));
       inputs.getGapsList().stream()
           .filter(RollbackCommand::isDeletion)

@@ -42,10 +42,11 @@ final class RollbackPrinter {
   }
 
   static void printDroppedInputs(ListLateSignalsResponse response, PrintWriter output) {
-    TextTable table = new TextTable("WORKFLOW ID", "INPUT ID", "EVENT", "ACCEPTED IN");
+    TextTable table = new TextTable("NAMESPACE", "WORKFLOW ID", "INPUT ID", "EVENT", "ACCEPTED IN");
     for (DroppedInput dropped : response.getDroppedInputsList()) {
       WorkflowInput input = dropped.getInput();
       table.addRow(
+          dropped.getNamespace(),
           dropped.getWorkflowId(),
           input.getReceipt().getInputId(),
           formatEnum(input.getEvent().getEventType()),
@@ -60,10 +61,11 @@ final class RollbackPrinter {
   }
 
   static void printLateSignals(ListLateSignalsResponse response, PrintWriter output) {
-    TextTable table = new TextTable("WORKFLOW ID", "INPUT ID", "SIGNAL", "TIME");
+    TextTable table = new TextTable("NAMESPACE", "WORKFLOW ID", "INPUT ID", "SIGNAL", "TIME");
     for (LateSignal signal : response.getSignalsList()) {
       HistoryEvent event = signal.getInput().getEvent();
       table.addRow(
+          signal.getNamespace(),
           signal.getWorkflowId(),
           signal.getInput().getReceipt().getInputId(),
           event.getWorkflowExecutionSignaledEventAttributes().getSignalName(),
@@ -79,8 +81,9 @@ final class RollbackPrinter {
 
   private static void printRollback(RollbackRecord rollback, PrintWriter output) {
     output.printf(
-        "%s  %s  %s%n  %d events from %s to %s lost to failover version %d%n",
+        "%s  %s  %s  %s%n  %d events from %s to %s lost to failover version %d%n",
         formatTime(rollback.getRecordTime()),
+        rollback.getNamespace(),
         rollback.getWorkflowId(),
         formatEnum(rollback.getKind()),
         rollback.getEventCount(),
@@ -99,12 +102,13 @@ final class RollbackPrinter {
     }
     for (RolledBackInput input : rollback.getInputsList()) {
       output.printf(
-          "  input  %s (%s): %s%n",
+          "  input  %s (%s): %s%s%n",
           input.getSignalName().isEmpty()
               ? formatEnum(input.getEventType())
               : input.getSignalName(),
           input.getInputId(),
-          formatEnum(input.getOutcome()));
+          formatEnum(input.getOutcome()),
+          input.getReopenedRun() ? ", and REOPENED a closed run" : "");
       if (input.hasChild() && input.getOutcome() != InputOutcome.INPUT_OUTCOME_ACCEPTED) {
         printChild(input.getChild(), output);
       }

@@ -38,6 +38,17 @@ final class SettingsOptions {
   }
 
   @Option(
+      names = "--keep-runs-closed",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "true|false",
+      description =
+          "Whether a stranded signal becomes late instead of reopening a closed run. Initially false.")
+  void setKeepRunsClosed(Boolean keepRunsClosed) {
+    update.setKeepRunsClosed(keepRunsClosed);
+  }
+
+  @Option(
       names = "--automatic-failover",
       arity = "0..1",
       fallbackValue = "true",

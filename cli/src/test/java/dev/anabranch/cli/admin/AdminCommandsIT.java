@@ -126,6 +126,14 @@ class AdminCommandsIT {
 
     awaitOutput("cancel-requested", "west", "rollback", "dropped-inputs", "-n", "freight");
     awaitOutput("delayed", "west", "rollback", "late-signals", "-n", "freight");
+    assertThat(runAt("west", "rollback", "late-signals").requireOutput())
+        .containsSubsequence("freight", "closed", "delayed");
+    JsonNode allRollbacks = runAt("west", "rollback", "list", "--json").requireJson();
+    assertThat(allRollbacks.get("rollbacks").findValuesAsText("namespace")).contains("freight");
+    assertThat(
+            runAt("west", "rollback", "list", "--cursor", allRollbacks.get("cursor").asText())
+                .requireOutput())
+        .contains("No rollbacks");
     awaitOutput(
         ": reinjected", "west", "rollback", "list", "-n", "freight", "--workflow-id", "open");
     assertThat(runAt("west", "workflow", "branches", "open", "-n", "freight").requireOutput())
@@ -167,7 +175,8 @@ class AdminCommandsIT {
             .orElseThrow();
     URI metricsUri = URI.create("http://" + site.nodes().getFirst().httpAddress() + "/metrics");
     assertThat(Resources.readLines(metricsUri.toURL(), StandardCharsets.UTF_8))
-        .filteredOn(line -> line.startsWith(rule.group(1)))
+        .filteredOn(
+            line -> line.startsWith(rule.group(1)) && line.contains("namespace=\"freight\""))
         .singleElement()
         .asString()
         .endsWith(" 1.0");

@@ -11,6 +11,7 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
@@ -56,6 +57,11 @@ public final class AttemptOutcomeSearch {
   /** Returns whether the attempt ended with the outcome and payload of the report. */
   public boolean isReportStored() {
     return isReportStored;
+  }
+
+  /** Has an empty name unless the report is saved as the step's outcome. */
+  public ActivityType getActivityType() {
+    return ActivityType.newBuilder().setName(receipt.getActivityType()).build();
   }
 
   /** Returns the transition that first saved the report as the step's outcome, or else no ID. */

@@ -71,8 +71,24 @@ public final class CompletedInputs {
         || state.getSalvagedInputsList().stream()
             .filter(input -> input.getInputKey() == step.getReceipt().getInputKey())
             .anyMatch(input -> isCovered(originId, input.getResultOriginId()))
-        || state.getCompletedInputsList().stream()
-            .anyMatch(input -> input.getInputKey() == step.getReceipt().getInputKey());
+        || hasRecentInput(state, step);
+  }
+
+  /** Returns whether one of the branch's last steps had the type and input of {@code step}. */
+  public static boolean hasRecentInput(WorkflowState state, CompletedStep step) {
+    return state.getCompletedInputsList().stream()
+        .anyMatch(input -> input.getInputKey() == step.getReceipt().getInputKey());
+  }
+
+  /** Returns whether both steps have an input key, and can hold the result of one execution. */
+  public static boolean isSameResult(CompletedStep first, CompletedStep second) {
+    TransitionId firstId = getResultOriginId(first);
+    TransitionId secondId = getResultOriginId(second);
+    return first.getReceipt().hasInputKey()
+        && first.getReceipt().getInputKey() == second.getReceipt().getInputKey()
+        && (firstId.equals(secondId)
+            || TransitionIds.isNone(firstId)
+            || TransitionIds.isNone(secondId));
   }
 
   /** Returns the transition that first saved the result, or no ID if that is unknown. */

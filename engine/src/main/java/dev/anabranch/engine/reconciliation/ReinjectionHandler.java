@@ -54,10 +54,12 @@ public final class ReinjectionHandler {
    * Returns whether {@link #reinjectInput} may reopen the run, for which it needs the run's
    * history.
    */
-  public static boolean requiresHistory(WorkflowState state, WorkflowInput input) {
+  public static boolean requiresHistory(Decision decision, WorkflowInput input) {
+    WorkflowState state = decision.getState();
     RunState run = state.getRun();
     return input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
         && !StopMarkers.isStoppedAfter(state, input.getReceipt().getOriginId())
+        && !decision.getContext().settings().getKeepRunsClosed()
         && canReopen(run)
         && ResetHandler.isResettable(run);
   }
@@ -129,7 +131,7 @@ public final class ReinjectionHandler {
    */
   public static void reopenForEarlierUpdates(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
-    if (requiresHistory(decision.getState(), input)
+    if (requiresHistory(decision, input)
         && !startsChain(decision, input)
         && hasUpdate(decision.getRun().getInputsAfterCloseList())) {
       reopenRun(decision, input, history);
@@ -196,7 +198,7 @@ public final class ReinjectionHandler {
     if (!wasRunOpen) {
       if (startsChain(decision, input)) {
         StartHandler.beginChain(decision, input.getReceipt().getStart());
-      } else if (requiresHistory(decision.getState(), input)) {
+      } else if (requiresHistory(decision, input)) {
         reopenRun(decision, input, history);
       } else {
         return false;

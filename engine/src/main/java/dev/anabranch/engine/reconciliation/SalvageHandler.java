@@ -17,11 +17,11 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,39 +39,43 @@ public final class SalvageHandler {
   private static final Comparator<CompletedStep> OUTCOME_ORDER =
       Comparator.comparing(SalvageHandler::getOutcomeId, TransitionIds.ORDER);
 
+  /**
+   * The outcomes of losing branches, by step key.
+   *
+   * @param areUnused whether the winning branch is known to have used none of the results
+   */
+  public record LostSteps(Map<Long, CompletedStep> stepsByKey, boolean areUnused) {}
+
   private record Match(PendingActivity activity, CompletedStep step) {}
 
   private SalvageHandler() {}
 
-  /** Returns whether {@code stepsByKey} has a result for a pending activity of {@code state}. */
-  public static boolean hasSalvageableActivity(
-      WorkflowState state, Map<Long, CompletedStep> stepsByKey) {
+  /** Returns whether {@code steps} has a result for a pending activity of {@code state}. */
+  public static boolean hasSalvageableActivity(WorkflowState state, LostSteps steps) {
     return state.getRun().getActivitiesList().stream()
         .anyMatch(
             activity ->
-                findByPosition(state.getRun(), activity, stepsByKey) != null
-                    || findByInput(state, activity, stepsByKey.values()).isPresent());
+                findByPosition(state.getRun(), activity, steps.stepsByKey()) != null
+                    || findByInput(state, activity, steps).isPresent());
   }
 
   /** Salvages without regard to pending inputs. */
-  public static void salvageSteps(Decision decision, Map<Long, CompletedStep> stepsByKey) {
-    salvageSteps(decision, stepsByKey, null);
+  public static void salvageSteps(Decision decision, LostSteps steps) {
+    salvageSteps(decision, steps, null);
   }
 
   /**
-   * Ends each pending activity for which {@code stepsByKey} has an outcome, in the order of the
+   * Ends each pending activity for which {@code steps} has an outcome, in the order of the
    * outcomes. One that followed a pending input waits for it while the activity's timeouts allow,
    * because the run could otherwise take another path, or close before it has all inputs.
    *
    * @param minPendingOriginId a lower bound on the origins of the pending inputs, if there are any
    */
   public static void salvageSteps(
-      Decision decision,
-      Map<Long, CompletedStep> stepsByKey,
-      @Nullable TransitionId minPendingOriginId) {
+      Decision decision, LostSteps steps, @Nullable TransitionId minPendingOriginId) {
     List<Match> matches = new ArrayList<>();
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
-      CompletedStep step = findByPosition(decision.getRun(), activity, stepsByKey);
+      CompletedStep step = findByPosition(decision.getRun(), activity, steps.stepsByKey());
       if (step != null) {
         matches.add(new Match(activity, step));
       }
@@ -80,8 +84,8 @@ public final class SalvageHandler {
     matches.forEach(match -> salvageOrWait(decision, match, minPendingOriginId));
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       if (Activities.isSalvagedByInput(decision, activity)
-          && findByPosition(decision.getRun(), activity, stepsByKey) == null) {
-        findByInput(decision.getState(), activity, stepsByKey.values())
+          && findByPosition(decision.getRun(), activity, steps.stepsByKey()) == null) {
+        findByInput(decision.getState(), activity, steps)
             .ifPresent(
                 step -> salvageOrWait(decision, new Match(activity, step), minPendingOriginId));
       }
@@ -152,16 +156,15 @@ public final class SalvageHandler {
     return true;
   }
 
-  /** Returns the lost step that is no longer needed once the winner has {@code receipt}. */
-  public static Optional<CompletedStep> findReplacedStep(
-      Map<Long, CompletedStep> stepsByKey, StepReceipt receipt) {
-    CompletedStep samePosition = stepsByKey.get(receipt.getStepKey());
-    if (samePosition != null || !receipt.getSalvaged() || !receipt.hasInputKey()) {
-      return Optional.ofNullable(samePosition);
-    }
-    return stepsByKey.values().stream()
-        .filter(step -> step.getReceipt().getInputKey() == receipt.getInputKey())
-        .findFirst();
+  /** Returns the lost steps that are no longer needed once the winner has {@code step}. */
+  public static List<CompletedStep> listReplacedSteps(
+      Map<Long, CompletedStep> stepsByKey, CompletedStep step) {
+    StepReceipt receipt = step.getReceipt();
+    Stream<CompletedStep> copies =
+        receipt.getSalvaged() && receipt.hasInputKey()
+            ? stepsByKey.values().stream().filter(lost -> CompletedInputs.isSameResult(step, lost))
+            : Stream.empty();
+    return Stream.concat(Stream.ofNullable(stepsByKey.get(receipt.getStepKey())), copies).toList();
   }
 
   /**
@@ -196,16 +199,22 @@ public final class SalvageHandler {
   }
 
   private static Optional<CompletedStep> findByInput(
-      WorkflowState state, PendingActivity activity, Collection<CompletedStep> steps) {
+      WorkflowState state, PendingActivity activity, LostSteps steps) {
     List<CompletedStep> candidates =
-        steps.stream().filter(step -> step.getReceipt().hasInputKey()).toList();
+        steps.stepsByKey().values().stream()
+            .filter(step -> step.getReceipt().hasInputKey())
+            .toList();
     if (candidates.isEmpty()) {
       return Optional.empty();
     }
     long inputKey = Fingerprints.getInputKey(activity.getAttributes());
     return candidates.stream()
         .filter(step -> step.getReceipt().getInputKey() == inputKey)
-        .filter(step -> !CompletedInputs.canHaveUsed(state, step))
+        .filter(
+            step ->
+                steps.areUnused()
+                    ? !CompletedInputs.hasRecentInput(state, step)
+                    : !CompletedInputs.canHaveUsed(state, step))
         .findFirst();
   }
 

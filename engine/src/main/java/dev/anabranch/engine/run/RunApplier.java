@@ -61,7 +61,10 @@ public final class RunApplier {
                     .hash()
                     .asLong());
     if (!started.getBaseRunId().isEmpty()) {
-      run.setResetTimeMillis(state.getTimestampMillis());
+      // The reset copies or reapplies the signals of the run that it replaces.
+      run.setResetTimeMillis(state.getTimestampMillis())
+          .setReinjectedEventCount(state.getRunOrBuilder().getReinjectedEventCount())
+          .setReinjectedBytes(state.getRunOrBuilder().getReinjectedBytes());
     }
     if (started.getLineage().getRunIndex() > 0) {
       run.addAllTerminatedOrphanIds(state.getRunOrBuilder().getTerminatedOrphanIdsList());

@@ -104,7 +104,7 @@ public final class SignalHandler {
         run.getBufferedEventsList().stream()
             .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
             .count();
-    return run.getSignalCount() + bufferedCount >= limits.maxSignalCount();
+    return run.getSignalCount() + bufferedCount >= limits.raiseForRun(run).maxSignalCount();
   }
 
   /** Throws a retryable error while the run retries a close, so that signals cannot starve it. */
@@ -142,7 +142,7 @@ public final class SignalHandler {
           "exceeded workflow execution limit for signal events: limit %d per run",
           limits.maxSignalCount());
     }
-    if (run.getHistorySizeBytes() > limits.maxHistoryBytes()) {
+    if (run.getHistorySizeBytes() > limits.raiseForRun(run).maxHistoryBytes()) {
       throw Errors.createInvalidArgument(
           "Workflow history size exceeds limit: %d bytes, limit %d.",
           run.getHistorySizeBytes(), limits.maxHistoryBytes());

@@ -184,6 +184,11 @@ public final class TransitionApplier {
         record.getInput().hasOriginId()
             && !record.hasUndeliveredEvent()
             && Runs.isOpen(state.getRunOrBuilder());
+    if (isReinjected) {
+      RunState.Builder run = getRunBuilder();
+      run.setReinjectedEventCount(run.getReinjectedEventCount() + 1)
+          .setReinjectedBytes(run.getReinjectedBytes() + record.getSerializedSize());
+    }
     boolean isSalvaged = record.getStep().getSalvaged() || record.getFailedStep().getSalvaged();
     if (isSalvaged || isReinjected) {
       getRunBuilder().setLastSalvageVersion(state.getTipId().getFailoverVersion());

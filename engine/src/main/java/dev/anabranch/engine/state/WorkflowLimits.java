@@ -1,6 +1,8 @@
 package dev.anabranch.engine.state;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
+import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.failure.v1.Failure;
 
 /**
@@ -24,6 +26,19 @@ public record WorkflowLimits(
   /** Temporal's defaults. */
   public static final WorkflowLimits DEFAULTS =
       new WorkflowLimits(2 << 20, 1_000, 2_000, 10_000, 51_200, 50L << 20);
+
+  /** Returns the limits of {@code run}, whose re-injected events do not count against it. */
+  public WorkflowLimits raiseForRun(RunState run) {
+    return run.getReinjectedEventCount() == 0
+        ? this
+        : new WorkflowLimits(
+            maxPayloadBytes,
+            maxIdLength,
+            maxPendingCount,
+            Ints.saturatedCast(maxSignalCount + run.getReinjectedEventCount()),
+            Ints.saturatedCast(maxHistoryEventCount + run.getReinjectedEventCount()),
+            maxHistoryBytes + run.getReinjectedBytes());
+  }
 
   /** Throws {@code INVALID_ARGUMENT} if {@code value} is empty or too long. */
   public void checkRequiredId(String fieldName, String value) {

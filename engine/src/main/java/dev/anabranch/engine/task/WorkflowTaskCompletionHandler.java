@@ -186,7 +186,7 @@ public final class WorkflowTaskCompletionHandler {
 
   private static @Nullable String describeExceededHistoryLimit(Decision decision) {
     RunState run = decision.getRun();
-    WorkflowLimits limits = decision.getLimits();
+    WorkflowLimits limits = decision.getLimits().raiseForRun(run);
     if (run.getNextEventId() - 1 > limits.maxHistoryEventCount()) {
       return "Workflow history count exceeds limit: %d events, limit %d."
           .formatted(run.getNextEventId() - 1, limits.maxHistoryEventCount());

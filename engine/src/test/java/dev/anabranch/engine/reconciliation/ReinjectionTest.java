@@ -33,10 +33,10 @@ import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReinjectionTest {
   private final TestBranch loser = TestBranch.createStarted();
@@ -343,9 +343,6 @@ class ReinjectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All re-injected signals go to one run, whose next task exceeds the history limit",
-      withExceptions = AssertionError.class)
   void signalsOfSeveralLostRunsDoNotTerminateTheRun() {
     WorkflowLimits limits = new WorkflowLimits(100, 100, 100, 100, 30, 100_000);
     loser.setLimits(limits);
@@ -360,6 +357,10 @@ class ReinjectionTest {
     winner.completeTask(scheduleActivity("file"));
 
     assertThat(Runs.isOpen(winner.getRun())).isTrue();
+
+    IntStream.range(0, 30).forEach(index -> winner.signal("own-" + index));
+    winner.completeTask();
+    assertThat(winner.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
   }
 
   @Test

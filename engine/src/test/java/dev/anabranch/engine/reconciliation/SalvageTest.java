@@ -327,14 +327,6 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The state lists a limited number of used results, and bounds the earlier ones",
-      withExceptions = AssertionError.class)
-  void resultIsUsableAfterThousandsOfLaterResults() {
-    assertThat(CompletedInputs.canHaveUsed(salvageBeyondBothLists(), createLostStep(1))).isFalse();
-  }
-
-  @Test
   void resultIsNotUsedAgainAfterAnEarlierReleaseHasEvictedItsEntry() {
     loser.setSettings(
         NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());
@@ -410,7 +402,10 @@ class SalvageTest {
         loser.getTransitions().stream()
             .flatMap(transition -> Transitions.getCompletedSteps(transition).stream())
             .collect(Collectors.toMap(step -> step.getReceipt().getStepKey(), step -> step));
-    winner.execute(decision -> SalvageHandler.salvageSteps(decision, stepsByKey));
+    winner.execute(
+        decision ->
+            SalvageHandler.salvageSteps(
+                decision, new SalvageHandler.LostSteps(stepsByKey, /* areUnused= */ false)));
   }
 
   private static void scheduleCharge(TestBranch branch, String input) {

@@ -322,7 +322,9 @@ public final class TestBranch {
             decide(
                 decision -> {
                   SalvageHandler.salvageSteps(
-                      decision, Map.of(step.getReceipt().getStepKey(), step));
+                      decision,
+                      new SalvageHandler.LostSteps(
+                          Map.of(step.getReceipt().getStepKey(), step), /* areUnused= */ false));
                   return decision.hasRecords() ? 1 : 0;
                 });
       }

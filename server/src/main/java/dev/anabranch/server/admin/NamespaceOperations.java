@@ -2,6 +2,7 @@ package dev.anabranch.server.admin;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.DeleteNamespaceCommand;
@@ -88,7 +89,7 @@ final class NamespaceOperations {
             .setName(request.getNamespace())
             .setActiveSite(request.getActiveSite().isEmpty() ? localSite : request.getActiveSite())
             .addAllSites(request.getSitesList())
-            .setSettings(request.getSettings());
+            .setSettings(requireSupportedSettings(request.getSettings()));
     return changeNamespace(
         namespaceId, DirectoryCommand.newBuilder().setCreateNamespace(command), context);
   }
@@ -111,10 +112,20 @@ final class NamespaceOperations {
     UpdateNamespaceCommand.Builder command =
         UpdateNamespaceCommand.newBuilder()
             .setNamespaceId(namespace.getId())
-            .setSettings(settings)
+            .setSettings(requireSupportedSettings(settings))
             .addAllSites(sites);
     return changeNamespace(
         namespace.getId(), DirectoryCommand.newBuilder().setUpdateNamespace(command), context);
+  }
+
+  /** Refuses a setting that a site of an earlier release would ignore. */
+  private SettingsUpdate requireSupportedSettings(SettingsUpdate settings) {
+    if (settings.hasKeepRunsClosed() && directory.getFormatVersion() < FormatVersions.VERSION_4) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "The setting keep-runs-closed needs format version 4. Upgrade all sites first.");
+    }
+    return settings;
   }
 
   CompletableFuture<NamespaceRecord> deleteNamespace(

@@ -1,12 +1,15 @@
 package dev.anabranch.server.admin;
 
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.DescribeBranchesRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.admin.ListReadableNamespacesResponse;
 import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
@@ -27,6 +30,7 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.reconciliation.ReconciliationControl;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -58,6 +62,9 @@ final class ReconciliationCalls {
   }
 
   void registerCalls(ApiDispatcher api) {
+    api.register(
+        AdminServiceGrpc.getListReadableNamespacesMethod(),
+        (_, context) -> CompletableFuture.completedFuture(listReadableNamespaces(context)));
     api.register(AdminServiceGrpc.getListRollbacksMethod(), this::listRollbacks);
     api.register(AdminServiceGrpc.getListRepeatedStepsMethod(), this::listRepeatedSteps);
     api.register(AdminServiceGrpc.getDescribeBranchesMethod(), this::describeBranches);
@@ -65,6 +72,26 @@ final class ReconciliationCalls {
     api.register(AdminServiceGrpc.getListLateSignalsMethod(), this::listLateSignals);
     api.register(AdminServiceGrpc.getDeliverLateSignalMethod(), this::deliverLateSignal);
     api.register(AdminServiceGrpc.getRetryStepsMethod(), this::retrySteps);
+  }
+
+  private ListReadableNamespacesResponse listReadableNamespaces(CallContext context) {
+    if (!directory.isLoaded()) {
+      throw new ApiException(Code.UNAVAILABLE, "This node has not loaded the namespaces yet.");
+    }
+    var response = ListReadableNamespacesResponse.newBuilder();
+    directory.listNamespaces().stream()
+        .filter(
+            namespace -> !namespace.getDeleted() && context.canReadNamespace(namespace.getName()))
+        .sorted(Comparator.comparing(NamespaceRecord::getName))
+        .forEach(
+            namespace -> {
+              if (namespace.getSitesList().contains(localSite)) {
+                response.addStoredNames(namespace.getName());
+              } else {
+                response.addOtherNames(namespace.getName());
+              }
+            });
+    return response.build();
   }
 
   private CompletableFuture<ListRollbacksResponse> listRollbacks(

@@ -12,6 +12,7 @@ import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class CallContext {
   private final long deadlineNanos;
   private final long replyMarginNanos;
   private final CallHeaders headers;
+  private volatile Predicate<String> namespaceFilter = _ -> true;
   private final @Nullable SocketAddress clientAddress;
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private final @Nullable MemoryBudget responseBudget;
@@ -96,6 +98,15 @@ public final class CallContext {
 
   public CallHeaders getHeaders() {
     return headers;
+  }
+
+  /** For a method that needs no role: returns whether the caller may read the namespace. */
+  public boolean canReadNamespace(String name) {
+    return namespaceFilter.test(name);
+  }
+
+  public void setNamespaceFilter(Predicate<String> namespaceFilter) {
+    this.namespaceFilter = namespaceFilter;
   }
 
   public @Nullable SocketAddress getClientAddress() {

@@ -46,6 +46,9 @@ final class SettingsEditor {
     if (update.hasForwardWrites()) {
       updated.setForwardWrites(update.getForwardWrites());
     }
+    if (update.hasKeepRunsClosed()) {
+      updated.setKeepRunsClosed(update.getKeepRunsClosed());
+    }
     if (update.hasAutomaticFailover()) {
       updated.setAutomaticFailover(update.getAutomaticFailover());
     }

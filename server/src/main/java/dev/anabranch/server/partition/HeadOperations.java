@@ -108,7 +108,7 @@ public final class HeadOperations {
             .setQuarantineReason(entry.getHead().getQuarantineReason())
             .build();
     session.put(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build(), flag.toByteArray());
-    editHead(entry).setReconciling(true);
+    editHead(entry).setReconciling(true).clearHasOnlyUnusedResults();
   }
 
   public void clearDirtyFlag(WorkflowEntry entry) {

@@ -45,6 +45,11 @@ public final class InputLookup {
             .setTransitionId(transition.getId())
             .setDisposition(input.getReceipt().getDisposition())
             .setReinjected(isCopy)
+            .setReopenedRun(
+                isCopy
+                    && isReset
+                    && input.getReceipt().getDisposition()
+                        == InputDisposition.INPUT_DISPOSITION_DELIVERED)
             .setUniqueInVersion(isUnique);
     if (isCopy
         && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED

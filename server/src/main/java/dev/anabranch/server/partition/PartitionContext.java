@@ -2,7 +2,9 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.metrics.RollbackCounters;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the partitions of one node share. Thread-safe. */
@@ -25,6 +27,7 @@ public final class PartitionContext {
   private final DiskCacheDirectory diskCacheDirectory;
   private final PartitionMetrics metrics;
   private final StepMetrics stepMetrics;
+  private final RollbackCounters rollbackCounters;
   private final PacingBudget pacingBudget;
   private final MemoryBudget loadBudget =
       new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
@@ -56,6 +59,7 @@ public final class PartitionContext {
         new MemoryBudget(Math.max(MIN_CACHE_EXCESS_BYTES, options.cacheBytes() / 2));
     this.largeLoadBudget = new MemoryBudget(options.largeWorkBytes());
     this.backgroundLoadBudget = new MemoryBudget(options.largeWorkBytes());
+    this.rollbackCounters = new RollbackCounters(runtime.getMeterRegistry(), directory);
     this.resetBudget = new MemoryBudget(options.largeWorkBytes());
     this.rebuildBudget = new MemoryBudget(options.largeWorkBytes());
     this.queryBudget = new MemoryBudget(getMaxQueriedBytes());
@@ -101,6 +105,10 @@ public final class PartitionContext {
 
   StepMetrics getStepMetrics() {
     return stepMetrics;
+  }
+
+  public RollbackCounters.Counters getRollbackCounters(WorkflowKey key) {
+    return rollbackCounters.getCounters(key.namespaceId());
   }
 
   MemoryBudget getLoadBudget() {

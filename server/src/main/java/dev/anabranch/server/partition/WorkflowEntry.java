@@ -170,13 +170,17 @@ public final class WorkflowEntry {
     return stagedInputs;
   }
 
-  boolean hasSalvageableSteps() {
+  public boolean hasSalvageableSteps() {
     return !salvageableSteps.isEmpty();
   }
 
   /** Returns whether a losing branch holds the result of an activity that is pending. */
   public boolean hasSalvageableActivity() {
-    return hasSalvageableSteps() && SalvageHandler.hasSalvageableActivity(state, salvageableSteps);
+    return hasSalvageableSteps() && SalvageHandler.hasSalvageableActivity(state, getLostSteps());
+  }
+
+  SalvageHandler.LostSteps getLostSteps() {
+    return new SalvageHandler.LostSteps(salvageableSteps, getHead().getHasOnlyUnusedResults());
   }
 
   /** Returns whether {@code input} stays pending in {@code current}. See {@link LostStepWait}. */
@@ -193,7 +197,7 @@ public final class WorkflowEntry {
     return Collections.unmodifiableMap(salvageableSteps);
   }
 
-  Collection<CompletedStep> getSalvageableSteps() {
+  public Collection<CompletedStep> getSalvageableSteps() {
     return salvageableSteps.values();
   }
 

@@ -109,25 +109,32 @@ public final class WorkflowTransaction {
     if (entry.hasSalvageableSteps()) {
       SalvageHandler.salvageSteps(
           decision,
-          entry.getSalvageableStepsByKey(),
+          entry.getLostSteps(),
           entry.getHead().hasMinPendingOriginId() ? entry.getHead().getMinPendingOriginId() : null);
     }
-    if (SalvageHandler.canPostponeSteps(decision) && hasPartialTail()) {
+    if (SalvageHandler.canPostponeSteps(decision) && (hasPartialTail() || awaitsResultScan())) {
       SalvageHandler.postponeSteps(decision);
     }
+  }
+
+  /** Returns whether the state cannot tell which results are unused, and the reconciler will. */
+  private boolean awaitsResultScan() {
+    return entry.getHead().getReconciling()
+        && !entry.getHead().getHasOnlyUnusedResults()
+        && entry.getState().hasEvictedResultBound();
   }
 
   /** Salvages the outcomes that preceded {@code originId}, that of the first pending input. */
   public void salvageStepsBefore(TransitionId originId) {
     if (entry.hasSalvageableSteps()) {
-      SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey(), originId);
+      SalvageHandler.salvageSteps(decision, entry.getLostSteps(), originId);
     }
   }
 
   /** Salvages also the results that wait for an input. For a handler that can end activities. */
   public void salvageWaitingSteps() {
     if (entry.hasSalvageableSteps()) {
-      SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey());
+      SalvageHandler.salvageSteps(decision, entry.getLostSteps());
     }
   }
 

@@ -217,6 +217,13 @@ public final class WorkflowWriter {
     cache.updateSize(entry);
   }
 
+  /** Removes {@code usedSteps}: all salvageable steps whose results the winning branch has used. */
+  public void removeUsedResults(WorkflowEntry entry, List<CompletedStep> usedSteps) {
+    usedSteps.forEach(step -> removeSalvageableStep(entry, step));
+    entry.getHeadBuilder().setHasOnlyUnusedResults(true);
+    heads.writeHead(entry);
+  }
+
   /** Drops the steps of all runs but the current one. No switch may be able to bring them back. */
   public void removeStepsOfOtherRuns(WorkflowEntry entry) {
     for (CompletedStep step : List.copyOf(entry.getSalvageableSteps())) {
@@ -319,8 +326,8 @@ public final class WorkflowWriter {
       if (step.getReceipt().getSalvaged()) {
         context.getMetrics().salvagedSteps().increment();
       }
-      SalvageHandler.findReplacedStep(entry.getSalvageableStepsByKey(), step.getReceipt())
-          .ifPresent(replaced -> removeSalvageableStep(entry, replaced));
+      SalvageHandler.listReplacedSteps(entry.getSalvageableStepsByKey(), step)
+          .forEach(replaced -> removeSalvageableStep(entry, replaced));
     }
   }
 

@@ -203,7 +203,7 @@ final class BranchConflictHandler implements ConflictHandler {
     if (!TransitionIds.isNone(work.getLastId())) {
       storeRolledBackRecords(entry, work);
       rollbackLog.recordSwitch(entry, oldTipId, work.getParts(), prepared.revivedRuns());
-      metrics.branchSwitches().increment();
+      store.getContext().getRollbackCounters(entry.getKey()).branchSwitches().increment();
     }
   }
 

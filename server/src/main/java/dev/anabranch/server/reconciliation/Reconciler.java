@@ -192,7 +192,20 @@ final class Reconciler {
 
   private CompletableFuture<TransitionId> rebuildAndGetTip(WorkflowEntry entry) {
     TransitionId tipId = entry.getTree().getWinningTipId();
-    return rebuildIfRequired(entry).thenApply(_ -> tipId);
+    WorkflowKey key = entry.getKey();
+    boolean hasSteps = entry.hasSalvageableSteps();
+    return rebuildIfRequired(entry)
+        .thenCompose(
+            _ ->
+                hasSteps
+                    ? store.getCache().useEntry(key, this::removeUsedResults)
+                    : completedFuture(null))
+        .thenApply(_ -> tipId);
+  }
+
+  private CompletableFuture<Void> removeUsedResults(WorkflowEntry entry) {
+    WorkflowKey key = entry.getKey();
+    return UsedResultScan.removeUsedResults(store, entry, () -> dirtyWorkflows.isDirtyAgain(key));
   }
 
   private CompletableFuture<Void> rebuildIfRequired(WorkflowEntry entry) {

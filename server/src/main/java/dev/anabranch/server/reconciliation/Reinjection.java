@@ -386,7 +386,7 @@ final class Reinjection {
         continue;
       }
       List<HistoryEvent> events = List.of();
-      if (ReinjectionHandler.requiresHistory(decision.getState(), input)) {
+      if (ReinjectionHandler.requiresHistory(decision, input)) {
         if (history == null || !history.isCurrent(update)) {
           return true;
         }
@@ -400,6 +400,11 @@ final class Reinjection {
         return false;
       }
       InputDisposition disposition = reinjectInput(decision, input, events);
+      if (!events.isEmpty()) {
+        Futures.runOnSuccess(
+            update.getCommit(),
+            store.getContext().getRollbackCounters(key).reopenedRuns()::increment);
+      }
       hasDeliveredInput |= disposition == INPUT_DISPOSITION_DELIVERED;
       Futures.runOnSuccess(update.getCommit(), () -> countDisposition(disposition));
     }
@@ -420,7 +425,8 @@ final class Reinjection {
     PartitionMetrics metrics = store.getContext().getMetrics();
     switch (disposition) {
       case INPUT_DISPOSITION_DELIVERED -> metrics.reinjectedInputs().increment();
-      case INPUT_DISPOSITION_LATE -> metrics.lateSignals().increment();
+      case INPUT_DISPOSITION_LATE ->
+          store.getContext().getRollbackCounters(key).lateSignals().increment();
       case INPUT_DISPOSITION_REFUSED, UNRECOGNIZED -> metrics.refusedInputs().increment();
     }
   }

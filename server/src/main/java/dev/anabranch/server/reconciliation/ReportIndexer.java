@@ -56,7 +56,7 @@ final class ReportIndexer {
     if (isDropped(input)) {
       writeInputRow(session, key, input);
       if (store.getWriteLease().isWritable(key.namespaceId())) {
-        store.getContext().getMetrics().droppedInputs().increment();
+        store.getContext().getRollbackCounters(key).droppedInputs().increment();
       }
     }
   }

@@ -132,6 +132,7 @@ final class RollbackReport {
       readRowCount++;
       InputOccurrence occurrence =
           InputLookup.selectOccurrence(rows.readInputOccurrences(input.getInputId()), winner);
+      input.setReopenedRun(occurrence != null && occurrence.getReopenedRun());
       if (occurrence != null) {
         InputOutcome outcome = getInputOutcome(input.getInputId(), occurrence);
         boolean isRetried =
@@ -182,10 +183,13 @@ final class RollbackReport {
     }
     WorkflowHead head = rows.findHead();
     boolean isPurged =
-        head == null || TransitionIds.isAfter(head.getPurgeBoundaryId(), report.getForkId());
+        head == null
+            || TransitionIds.isAfter(head.getPurgeBoundaryId(), report.getForkId())
+            || !TransitionIds.isAfter(report.getLosingTipId(), head.getGcWatermarkId());
     for (RolledBackStep.Builder step : report.getStepsBuilderList()) {
+      // The tracked steps omit one whose only execution is on a branch that has won again.
       StepOutcome outcome =
-          outcomesByStepKey.getOrDefault(step.getStepKey(), StepOutcome.STEP_OUTCOME_EXPIRED);
+          outcomesByStepKey.getOrDefault(step.getStepKey(), StepOutcome.STEP_OUTCOME_SALVAGED);
       boolean claimsOneExecution =
           outcome == StepOutcome.STEP_OUTCOME_ROLLED_BACK
               || outcome == StepOutcome.STEP_OUTCOME_SALVAGED;

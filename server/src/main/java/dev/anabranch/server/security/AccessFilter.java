@@ -30,6 +30,9 @@ final class AccessFilter implements CallFilter {
     try {
       Principal principal = authenticator.authenticateCaller(context.getHeaders().authorization());
       rule.checkAccess(principal, request);
+      if (rule.role() == null) {
+        context.setNamespaceFilter(name -> principal.hasRole(name, Role.READER));
+      }
       if (rule.role() == Role.ADMIN) {
         auditLog.recordAdmission(principal, methodName, request);
       }

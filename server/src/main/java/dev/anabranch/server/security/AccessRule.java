@@ -25,7 +25,7 @@ record AccessRule(@Nullable Role role, @Nullable FieldDescriptor namespaceField)
   private static final Pattern READ_METHOD =
       Pattern.compile("(Get|Describe|List|Count|Scan|Query|Fetch|Read)[A-Z].*");
   private static final ImmutableSet<String> CONNECTION_METHODS =
-      ImmutableSet.of("GetSystemInfo", "GetClusterInfo");
+      ImmutableSet.of("GetSystemInfo", "GetClusterInfo", "ListReadableNamespaces");
 
   static AccessRule createRule(MethodDescriptor<?, ?> method, Descriptor requestType) {
     String name = String.valueOf(method.getBareMethodName());

@@ -15,23 +15,29 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowRows;
+import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** Serves workers' reports on activities. */
 final class ActivityHandlers {
+  private record StoredReport(ActivityType activityType, boolean isOnWinner) {}
+
   private ActivityHandlers() {}
 
   static void registerHandlers(WorkflowEndpoint endpoint) {
@@ -88,8 +94,8 @@ final class ActivityHandlers {
   }
 
   /**
-   * Fails with {@code failure}, unless that refuses the retry of a report which the winning branch
-   * has stored or salvaged. A report by activity ID names no attempt, and cannot be recognized.
+   * Fails with {@code failure}, unless that refuses the retry of a report which a branch has
+   * stored. A report by activity ID names no attempt, and cannot be recognized.
    */
   private static CompletableFuture<Boolean> acknowledgeStoredReport(
       LeaderCall call, TaskToken token, Message report, Throwable failure) {
@@ -103,22 +109,30 @@ final class ActivityHandlers {
         .thenCompose(
             snapshot ->
                 partition
-                    .readRows(call.getKey(), rows -> isReportStored(rows, snapshot, token, report))
+                    .readRows(
+                        call.getKey(), rows -> findStoredReport(rows, snapshot, token, report))
                     .thenCompose(
-                        isStored ->
-                            isStored
-                                ? claimBranch(call, snapshot.getBranch().getTipId())
+                        stored ->
+                            stored.isPresent()
+                                ? claimBranch(
+                                    call, snapshot.getBranch().getTipId(), stored.get(), failure)
                                 : failedFuture(failure)));
   }
 
   /** Blocking. */
-  private static boolean isReportStored(
+  private static Optional<StoredReport> findStoredReport(
       WorkflowRows rows, WorkflowSnapshot snapshot, TaskToken token, Message report) {
     Branch winner = snapshot.getBranch();
-    return searchOutcome(rows, winner, token, report).isReportStored()
-        || snapshot.tree().getLosingBranches().stream()
-            .filter(loser -> loser.contains(token.getStartTransitionId()))
-            .anyMatch(loser -> isSalvaged(rows, winner, searchOutcome(rows, loser, token, report)));
+    AttemptOutcomeSearch onWinner = searchOutcome(rows, winner, token, report);
+    if (onWinner.isReportStored()) {
+      return Optional.of(new StoredReport(onWinner.getActivityType(), /* isOnWinner= */ true));
+    }
+    return snapshot.tree().getLosingBranches().stream()
+        .filter(loser -> loser.contains(token.getStartTransitionId()))
+        .map(loser -> searchOutcome(rows, loser, token, report))
+        .filter(search -> !TransitionIds.isNone(search.getOriginId()))
+        .map(search -> new StoredReport(search.getActivityType(), isSalvaged(rows, winner, search)))
+        .max(Comparator.comparing(StoredReport::isOnWinner));
   }
 
   private static AttemptOutcomeSearch searchOutcome(
@@ -130,9 +144,7 @@ final class ActivityHandlers {
   }
 
   private static boolean isSalvaged(WorkflowRows rows, Branch winner, AttemptOutcomeSearch search) {
-    if (TransitionIds.isNone(search.getOriginId())) {
-      return false;
-    }
+
     var isSalvaged = new AtomicBoolean();
     rows.scanTransitions(
         winner.getRangesAfter(search.getOriginId()),
@@ -143,16 +155,25 @@ final class ActivityHandlers {
     return isSalvaged.get();
   }
 
-  /** The acknowledgement needs what the first one needed: a branch that wins, and confirmation. */
-  private static CompletableFuture<Boolean> claimBranch(LeaderCall call, TransitionId tipId) {
+  /**
+   * The acknowledgement needs what the first one needed: a branch that wins, and confirmation. An
+   * outcome that only a losing branch has can still be salvaged, and counts unless it must never
+   * roll back.
+   */
+  private static CompletableFuture<Boolean> claimBranch(
+      LeaderCall call, TransitionId tipId, StoredReport stored, Throwable refusal) {
     return call.updateWorkflow(
         List.of(),
         update -> {
           if (!update.isOnWinningBranch(tipId)) {
             throw new ApiException(Code.UNAVAILABLE, "The winning branch changed during the call.");
           }
+          NamespaceSettings settings = update.getDecision().getContext().settings();
+          if (!stored.isOnWinner() && MultiSiteSteps.isMultiSite(settings, stored.activityType())) {
+            throw ApiException.fromFailure(refusal);
+          }
           update.getDecision().claimVersion();
-          if (MultiSiteSteps.isEnabled(update.getDecision().getContext().settings())) {
+          if (MultiSiteSteps.isEnabled(settings)) {
             update.getConfirmationWait().requireConfirmation();
           }
           return true;

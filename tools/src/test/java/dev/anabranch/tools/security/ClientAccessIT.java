@@ -12,6 +12,7 @@ import com.google.protobuf.Message;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jwt.PlainJWT;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.ListReadableNamespacesRequest;
 import dev.anabranch.protocol.backup.BackupServiceGrpc;
 import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeRequest;
@@ -19,6 +20,7 @@ import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.server.security.AuditLog;
 import dev.anabranch.tools.cluster.Polling;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -122,7 +124,7 @@ final class ClientAccessIT {
     String token = SecureSite.signToken(SecureSite.createClaims("other:admin"), site.signingKey);
     for (String credential : List.of("other-owner", token)) {
       assertThat(listAdmittedMethods(credential))
-          .containsExactlyInAnyOrder("GetSystemInfo", "GetClusterInfo");
+          .containsExactlyInAnyOrder("GetSystemInfo", "GetClusterInfo", "ListReadableNamespaces");
       assertThat(getHttpStatus("/metrics", credential)).isEqualTo(403);
     }
   }
@@ -136,6 +138,28 @@ final class ClientAccessIT {
         .doesNotContain("ListNamespaces", "ListNodes")
         .allMatch(name -> name.matches("(Get|Describe|List|Count|Scan|Query|Fetch|Read).*"))
         .isEqualTo(listAdmittedMethods(token));
+  }
+
+  @Test
+  void readableNamespacesAreThoseOfTheCredential() {
+    assertThat(listReadableNamespaces("reader")).containsExactly("default");
+    assertThat(listReadableNamespaces("other-owner")).doesNotContain("default");
+  }
+
+  private static List<String> listReadableNamespaces(String credential) {
+    return AdminServiceGrpc.newBlockingStub(attachCredential(channel, credential))
+        .listReadableNamespaces(ListReadableNamespacesRequest.getDefaultInstance())
+        .getStoredNamesList();
+  }
+
+  private static Channel attachCredential(ManagedChannel target, String credential) {
+    Metadata headers = new Metadata();
+    if (!credential.isEmpty()) {
+      headers.put(
+          Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
+          "Bearer " + credential);
+    }
+    return ClientInterceptors.intercept(target, MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
   @Test
@@ -274,15 +298,9 @@ final class ClientAccessIT {
 
   private static <Q> Status.Code callMethod(
       ManagedChannel target, MethodDescriptor<Q, ?> method, Q request, String credential) {
-    Metadata headers = new Metadata();
-    if (!credential.isEmpty()) {
-      headers.put(
-          Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
-          "Bearer " + credential);
-    }
     try {
       ClientCalls.blockingUnaryCall(
-          ClientInterceptors.intercept(target, MetadataUtils.newAttachHeadersInterceptor(headers)),
+          attachCredential(target, credential),
           method,
           CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(30)),
           request);

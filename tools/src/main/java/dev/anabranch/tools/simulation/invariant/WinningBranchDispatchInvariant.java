@@ -113,7 +113,8 @@ final class WinningBranchDispatchInvariant implements Invariant {
   /**
    * A branch that won at the answering site during the call ends the token's attempt with this
    * result, or has salvaged it from a branch that does. The call itself or an earlier one has
-   * stored it. A by-ID token names no attempt.
+   * stored it. Otherwise the call repeats a result that has rolled back. A by-ID token names no
+   * attempt.
    */
   private void checkResultIsStored(CallRecord call, RespondActivityTaskCompletedRequest request) {
     TaskToken token = PartitionRows.parseRow(TaskToken.parser(), request.getTaskToken());
@@ -121,6 +122,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
     StoredTransition start = tree.findTransition(token.getStartTransitionId());
     verify(
         start == null
+            || repeatsStoredResult(call, start, token, request)
             || relays.listAnsweringSites(call).stream()
                 .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
                 .anyMatch(
@@ -130,6 +132,19 @@ final class WinningBranchDispatchInvariant implements Invariant {
         "%s accepted a result that does not end the attempt of %s",
         call.site(),
         start);
+  }
+
+  /** Returns whether an earlier call has stored the result, and the answering site has it. */
+  private boolean repeatsStoredResult(
+      CallRecord call,
+      StoredTransition start,
+      TaskToken token,
+      RespondActivityTaskCompletedRequest request) {
+    return start.getTree().getTransitions().stream()
+        .filter(transition -> transition.getCommitNanos() < call.startNanos())
+        .filter(
+            transition -> relays.listAnsweringSites(call).stream().anyMatch(transition::isStoredAt))
+        .anyMatch(transition -> findResult(transition, start, token, request).isPresent());
   }
 
   /** Returns the record of the branch of {@code tip} that ends the attempt with the result. */

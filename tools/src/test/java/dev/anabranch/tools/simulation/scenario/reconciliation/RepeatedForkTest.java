@@ -3,7 +3,7 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
@@ -16,7 +16,6 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps and retried requests that several losing branches contain. */
 class RepeatedForkTest extends HeldInputFixture {
@@ -58,9 +57,6 @@ class RepeatedForkTest extends HeldInputFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Before the salvage, the site cannot know whether the winner will schedule the step",
-      withExceptions = ApiException.class)
   void retryOfAResultThatIsSalvagedLaterIsAcknowledged() {
     scheduleCharges(east, "x");
     var charge = startCharge(east);
@@ -74,15 +70,19 @@ class RepeatedForkTest extends HeldInputFixture {
   }
 
   @Test
-  void retryOfALostResultIsRefusedIfTheWinnerRunsAnotherStep() {
+  void retryOfALostResultDoesNotCompleteAnotherStepOfTheWinner() {
     scheduleCharges(east, "x");
     var charge = startCharge(east);
     completeCharge(east, charge);
     forkAndHeal();
     completeTask(central, pollWorkflowTask(central), createCharge(1, TextPayloads.encodeText("y")));
-    completeCharge(central, startCharge(central));
+    var otherCharge = startCharge(central);
 
-    assertThat(catchApiException(() -> reportResult(charge, "x@east")).getCode())
+    reportResult(charge, "x@east");
+    completeCharge(central, otherCharge);
+
+    assertThat(getStepResults(central)).containsExactly("y@central");
+    assertThat(catchApiException(() -> reportResult(charge, "x@west")).getCode())
         .isEqualTo(Code.NOT_FOUND);
     finishScenario();
   }
@@ -99,6 +99,20 @@ class RepeatedForkTest extends HeldInputFixture {
 
     assertThat(getEvents(central, EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED)).hasSize(1);
     finishScenario();
+  }
+
+  @Test
+  void stepOfABranchThatWinsAgainIsReportedAsKept() {
+    runCharge(east, "x");
+    central.getClient().failOverByForce();
+    central.holdReplication();
+    sendSignal(central, "fork");
+    east.getClient().failOverByForce();
+    sendSignal(east, "failback");
+    finishScenario();
+
+    assertThat(getStepResults(central)).containsExactly("x@east");
+    assertThat(listStepOutcomes(central)).containsExactly(StepOutcome.STEP_OUTCOME_SALVAGED);
   }
 
   @Test

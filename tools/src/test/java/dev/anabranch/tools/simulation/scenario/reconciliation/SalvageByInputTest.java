@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
@@ -14,6 +15,7 @@ import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,47 @@ class SalvageByInputTest extends PaymentFixture {
     scheduleCharges(central, "x");
 
     assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultIsUsedOnceAfterThousandsOfLaterResults(boolean receivesTailAfterItsUse) {
+    int batchSize = 100;
+    int batchCount =
+        (CompletedInputs.MAX_COUNT + CompletedInputs.MAX_SALVAGED_COUNT) / batchSize + 1;
+    IntFunction<String[]> createInputs =
+        batch ->
+            IntStream.range(0, batchSize)
+                .mapToObj(index -> batch + "/" + index)
+                .toArray(String[]::new);
+    NetworkFault eastHold = holdReplication(east, central);
+    holdReplication(east, west);
+    runCharge(east, "x");
+    for (int batch = 0; batch < batchCount; batch++) {
+      scheduleCharges(east, createInputs.apply(batch));
+      IntStream.range(0, batchSize).forEach(_ -> completeCharge(east, startCharge(east)));
+    }
+    central.getClient().failOverByForce();
+    if (receivesTailAfterItsUse) {
+      holdReplication(central, west);
+    }
+    runCharge(central, "y");
+    eastHold.heal();
+    scenario.awaitReplication(List.of("east", "central"));
+    for (int batch = 0; batch < batchCount; batch++) {
+      scheduleCharges(central, createInputs.apply(batch));
+    }
+    SimulatedSite site = receivesTailAfterItsUse ? west : central;
+    if (receivesTailAfterItsUse) {
+      scenario.healFaults();
+      scenario.awaitReplication();
+      west.getClient().failOverGracefully();
+    }
+
+    scheduleCharges(site, "x", "0/0");
+    completeCharge(site, startCharge(site));
+
+    assertThat(getStepResults(site)).endsWith("x@east", "0/0@" + site.getName());
   }
 
   @Test
