@@ -68,11 +68,11 @@ public final class ChildCommandHandler {
     TransitionRecord.Builder record = TransitionRecord.newBuilder();
     if (!isAdoption) {
       record.setInput(Orphans.createInitiationReceipt(run, messageId));
-      Orphans.releaseWorkflowId(decision, command.getWorkflowId());
+      Orphans.terminateOrphans(
+          decision, orphan -> orphan.getWorkflowId().equals(command.getWorkflowId()));
     }
     decision.appendEvent(event, record);
-    ChildStart.Builder start = ChildStart.newBuilder().setAdoptsOrphan(isAdoption);
-    enqueueStart(decision, messageId, event.build(), start);
+    enqueueStart(decision, messageId, event.build(), ChildStart.newBuilder());
     if (isAdoption) {
       ChildModes.sendCommand(decision, command.getWorkflowId(), messageId, CHILD_MODE_RUNNING);
     }

@@ -1,6 +1,6 @@
 package dev.anabranch.engine.child;
 
-import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
 
 import dev.anabranch.engine.message.MessageIds;
@@ -30,8 +30,11 @@ final class ChildReplacements {
       return reply.getChildRolledBack();
     }
     if (reply.getOutcome() == MessageReply.Outcome.OUTCOME_ALREADY_EXISTS) {
-      return parent.getOrphanedChildrenList().stream()
-          .anyMatch(orphan -> orphan.getWorkflowId().equals(child.getWorkflowId()));
+      // The loss of the orphan's start became known after this start was enqueued.
+      return parent.getOutboxList().stream()
+          .dropWhile(message -> !message.getId().equals(child.getMessageId()))
+          .filter(ChildModes::terminatesOrphan)
+          .anyMatch(message -> message.getTarget().getWorkflowId().equals(child.getWorkflowId()));
     }
     return reply.getOutcome() == MessageReply.Outcome.OUTCOME_CHILD_DELETED;
   }
@@ -46,25 +49,19 @@ final class ChildReplacements {
     WorkflowMessage oldStart = decision.getState().getOutbox(startIndex);
     Outbox.confirmMessage(decision, oldStart);
     // The old child can have descendants, and its branch can win again.
-    ChildModes.sendReplacingTermination(decision, child.getWorkflowId(), oldId);
+    ChildModes.sendCommand(decision, child.getWorkflowId(), oldId, CHILD_MODE_TERMINATED);
+    Orphans.terminateOrphans(
+        decision, orphan -> orphan.getWorkflowId().equals(child.getWorkflowId()));
 
     String newId = MessageIds.getReplacementId(decision.getRun(), oldId);
-    boolean isAdoption = Orphans.findOrphan(decision.getState(), newId) != null;
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setChildReplaced(
                 ChildReplaced.newBuilder().setMessageId(oldId).setNewMessageId(newId)));
-    if (!isAdoption) {
-      Orphans.releaseWorkflowId(decision, child.getWorkflowId());
-      recordInitiation(decision, child, newId);
-    }
+    recordInitiation(decision, child, newId);
     WorkflowMessage.Builder newStart = oldStart.toBuilder().setId(newId);
-    newStart.getChildStartBuilder().setAdoptsOrphan(isAdoption);
     newStart.getChildStartBuilder().getRequestBuilder().setRequestId(newId);
     Outbox.enqueueMessage(decision, newStart);
-    if (isAdoption) {
-      ChildModes.sendCommand(decision, child.getWorkflowId(), newId, CHILD_MODE_RUNNING);
-    }
     return true;
   }
 

@@ -20,6 +20,7 @@ import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.history.v1.ChildWorkflowExecutionStartedEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -86,18 +87,12 @@ public final class ChildResults {
             .setId(messageId)
             .setTarget(start.getParentWorkflowExecution())
             .setChildMessageId(startMessageId)
-            .setChildResultEvent(result)
-            .setHasDetachedChildren(
-                ChildModes.mayHaveOpenDescendants(decision.getState(), startMessageId)));
+            .setChildResultEvent(result));
   }
 
-  /**
-   * Gives the parent the result if it waits for that child. Returns whether it does.
-   *
-   * @param mayHaveDescendants false only if the child has reported that it leaves none
-   */
+  /** Gives the parent the result if it waits for that child. Returns whether it does. */
   public static boolean deliverResult(
-      Decision decision, HistoryEvent result, InputReceipt receipt, boolean mayHaveDescendants) {
+      Decision decision, HistoryEvent result, InputReceipt receipt) {
     PendingChild child = findChild(decision, receipt.getChildMessageId());
     if (child == null) {
       return false;
@@ -111,9 +106,6 @@ public final class ChildResults {
           decision, child.getWorkflowId(), child.getMessageId(), CHILD_MODE_TERMINATED);
     }
     appendResult(decision, child, result, TransitionRecord.newBuilder().setInput(receipt));
-    // The state must keep a suspended child, which is still open if its close has rolled back.
-    boolean isClosed = !mayHaveDescendants && !Suspensions.isSuspended(decision.getState());
-    ChildModes.detachChild(decision, child, isClosed);
     Outbox.confirmChildStart(decision, child.getMessageId());
     WorkflowTaskScheduler.notifyWorkflow(decision);
     return true;
@@ -131,6 +123,17 @@ public final class ChildResults {
   private static boolean isLostChildReceipt(InputReceipt receipt) {
     String messageId = MessageIds.forLostChild(receipt.getChildMessageId());
     return receipt.getInputId().equals(InputIds.forMessage(messageId));
+  }
+
+  /**
+   * Call it before a signal of {@code sender}: a child's signal can overtake the reply to its
+   * start.
+   */
+  public static void recordStartOfSender(Decision decision, WorkflowExecution sender) {
+    PendingChild child = findChild(decision, sender.getRunId());
+    if (child != null && child.getRunId().isEmpty()) {
+      EventBuffer.addEvent(decision, createStartedEvent(decision, child));
+    }
   }
 
   /** Tells the parent whether its child has started. */
@@ -171,22 +174,22 @@ public final class ChildResults {
     WorkflowTaskScheduler.notifyWorkflow(decision);
   }
 
-  /** Adds a result that does not say whether the child leaves descendants. */
   static void addResult(Decision decision, PendingChild child, HistoryEvent result) {
     appendResult(decision, child, result, TransitionRecord.newBuilder());
-    ChildModes.detachChild(decision, child, /* isClosed= */ false);
   }
 
-  /** The result can overtake the reply to the start. */
+  /** The result can overtake the replies to the start and to a cancellation. */
   private static void appendResult(
       Decision decision, PendingChild child, HistoryEvent result, TransitionRecord.Builder record) {
     long startedEventId =
         child.getRunId().isEmpty()
             ? EventBuffer.addEvent(decision, createStartedEvent(decision, child))
             : child.getStartedEventId();
+    Outbox.recordCancellationReplies(decision, child.getMessageId());
     HistoryEvent.Builder event = decision.stampEvent(result.toBuilder().clearEventId());
     EventReferences.setReferences(event, child.getInitiatedEventId(), startedEventId);
     EventBuffer.addEvent(decision, event, record);
+    DetachedChildren.detachChild(decision, child, /* isClosed= */ true);
   }
 
   private static @Nullable PendingChild findChild(Decision decision, String messageId) {

@@ -1,8 +1,5 @@
 package dev.anabranch.engine.child;
 
-import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
-import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
-
 import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartRequests;
@@ -31,10 +28,6 @@ public final class ChildStartHandler {
    */
   public static MessageReply startChild(
       Decision decision, WorkflowMessage message, InputReceipt receipt, boolean isDuplicate) {
-    if (Suspensions.isSuspended(decision.getState(), message.getId())) {
-      // The sender's branch can lack the command that suspended the child.
-      ChildModes.sendReport(decision, message.getSender(), message.getId(), CHILD_MODE_SUSPENDED);
-    }
     if (isStartedBy(decision.getRun(), message)) {
       return adoptChild(decision.getWorkflowId(), decision.getRun());
     }
@@ -85,9 +78,6 @@ public final class ChildStartHandler {
             .setIsSuspendable(true),
         event,
         TransitionRecord.newBuilder().setInput(receipt));
-    if (message.getChildStart().getAdoptsOrphan()) {
-      ChildModes.sendReport(decision, message.getSender(), message.getId(), CHILD_MODE_RUNNING);
-    }
     WorkflowTaskScheduler.notifyWorkflow(decision);
     return MessageReply.getDefaultInstance();
   }

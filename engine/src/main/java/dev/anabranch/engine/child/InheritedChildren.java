@@ -15,6 +15,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reconnects a reset run to the children that were pending at the reset point. */
 public final class InheritedChildren {
@@ -42,19 +43,16 @@ public final class InheritedChildren {
       HistoryEvent started = startedEvents.get(child.getInitiatedEventId());
       if (started != null) {
         EventBuffer.addEvent(decision, decision.stampEvent(started.toBuilder().clearEventId()));
-      } else if (Runs.isOpen(baseRun)) {
+      } else {
         inheritPendingStart(decision, baseRun, child);
       }
     }
   }
 
-  /** Gives {@code child} the ID of its start by {@code baseRun}, if that is in the outbox. */
+  /** Gives {@code child} the ID of its start by {@code baseRun}, if that has had no reply. */
   private static void inheritPendingStart(Decision decision, RunState baseRun, PendingChild child) {
-    PendingChild original =
-        Runs.findFirst(
-            baseRun.getChildrenList(),
-            each -> each.getInitiatedEventId() == child.getInitiatedEventId());
-    if (original != null && Outbox.findIndex(decision.getState(), original.getMessageId()) >= 0) {
+    PendingChild original = findUnansweredStart(baseRun, child);
+    if (original != null) {
       decision.appendRecord(
           TransitionRecord.newBuilder()
               .setChildReplaced(
@@ -64,13 +62,20 @@ public final class InheritedChildren {
     }
   }
 
+  private static @Nullable PendingChild findUnansweredStart(RunState baseRun, PendingChild child) {
+    return Runs.findFirst(
+        Runs.isOpen(baseRun) ? baseRun.getChildrenList() : baseRun.getUnstartedChildrenList(),
+        each -> each.getInitiatedEventId() == child.getInitiatedEventId());
+  }
+
   /**
    * Starts or adopts each pending child. The reply brings the result of a child that has closed
    * since. If the child no longer exists, the result that the base run received is used.
    *
    * @param baseEvents all events of the base run, followed by its buffered events
    */
-  public static void reconnectChildren(Decision decision, List<HistoryEvent> baseEvents) {
+  public static void reconnectChildren(
+      Decision decision, RunState baseRun, List<HistoryEvent> baseEvents) {
     Map<Long, HistoryEvent> outcomes = indexOutcomes(baseEvents);
     long resultBytes = 0;
     for (PendingChild child : decision.getRun().getChildrenList()) {
@@ -78,16 +83,14 @@ public final class InheritedChildren {
       HistoryEvent initiated = baseEvents.get((int) child.getInitiatedEventId() - 1);
       HistoryEvent result = outcomes.get(child.getInitiatedEventId());
       ChildStart.Builder start = ChildStart.newBuilder();
-      int outboxIndex = Outbox.findIndex(decision.getState(), messageId);
-      if (child.getRunId().isEmpty() && outboxIndex >= 0) {
-        start.setAdoptsOrphan(
-            decision.getState().getOutbox(outboxIndex).getChildStart().getAdoptsOrphan());
-      } else if (child.getRunId().isEmpty()) {
-        // This is a new child, which is an orphan if the reset rolls back.
-        decision.appendRecord(
-            TransitionRecord.newBuilder()
-                .setUndeliveredEvent(initiated)
-                .setInput(Orphans.createInitiationReceipt(decision.getRun(), messageId)));
+      if (child.getRunId().isEmpty()) {
+        if (findUnansweredStart(baseRun, child) == null) {
+          // This is a new child, which is an orphan if the reset rolls back.
+          decision.appendRecord(
+              TransitionRecord.newBuilder()
+                  .setUndeliveredEvent(initiated)
+                  .setInput(Orphans.createInitiationReceipt(decision.getRun(), messageId)));
+        }
       } else if (result == null) {
         start.setAdoptOnly(isStartConfirmed(decision.getState(), messageId));
       } else {

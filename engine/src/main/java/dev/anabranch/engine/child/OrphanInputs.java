@@ -70,7 +70,7 @@ public final class OrphanInputs {
     return hasUnrelatedSender(signal)
         && !startId.isEmpty()
         && startId.equals(
-            Suspensions.getStartId(state.hasRun() ? state.getRun() : state.getDeletedRun()));
+            ChainOrigins.getStartId(state.hasRun() ? state.getRun() : state.getDeletedRun()));
   }
 
   /**

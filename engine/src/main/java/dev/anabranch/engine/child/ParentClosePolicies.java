@@ -24,15 +24,15 @@ public final class ParentClosePolicies {
 
   private ParentClosePolicies() {}
 
-  /** Applies the policies of {@code children} and of the orphans of the closed current run. */
+  /** Applies the policies of {@code children} of the closed current run, and ends its orphans. */
   public static void closeChildren(Decision decision, List<PendingChild> children) {
     for (PendingChild child : children) {
       closeChild(
           decision, child.getMessageId(), child.getWorkflowId(), child.getParentClosePolicy());
       // Even a terminated child can leave abandoned children.
-      ChildModes.detachChild(decision, child, /* isClosed= */ false);
+      DetachedChildren.detachChild(decision, child, /* isClosed= */ false);
     }
-    Orphans.terminateUnadoptableOrphans(decision);
+    Orphans.terminateOrphans(decision, _ -> true);
   }
 
   /** Applies the policies of those {@code children} that a reset run has not inherited. */
@@ -58,11 +58,6 @@ public final class ParentClosePolicies {
                         .setIdentity(Runs.SERVER_IDENTITY)
                         .setExternalWorkflowExecution(decision.getExecution()))
             : TerminateHandler.createEvent(decision, REASON);
-    sendCloseRequest(decision, startMessageId, workflowId, event);
-  }
-
-  static void sendCloseRequest(
-      Decision decision, String startMessageId, String workflowId, HistoryEvent.Builder event) {
     Outbox.enqueueMessage(
         decision,
         WorkflowMessage.newBuilder()

@@ -1,42 +1,33 @@
 package dev.anabranch.engine.child;
 
-import dev.anabranch.protocol.state.RunState;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
+
+import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
-import dev.anabranch.protocol.transition.ChildDetached;
-import dev.anabranch.protocol.transition.ChildrenRestored;
-import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.SuspensionChanged;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowMessage;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The state of suspended chains of runs. A chain is identified by its start ID: the ID of the
- * parent's message or of the schedule's request that started it.
+ * The chains of runs that a release before 0.4.0 has suspended as orphans. A suspension ends when
+ * the parent repeats the start, needs the workflow ID or closes.
  */
 public final class Suspensions {
-  /** How many detached children of earlier runs a new run retains. See {@link TrimmedChildren}. */
-  private static final int MAX_RETAINED_DETACHED_COUNT = 256;
-
-  /** How many closed children of one chain the state retains. */
-  static final int MAX_RETAINED_CLOSED_COUNT = 8;
-
   private Suspensions() {}
 
   /** Returns whether the current run must not dispatch a task. */
   public static boolean isSuspended(WorkflowState state) {
-    return state.getSuspendedStartIdsCount() > 0 && isSuspended(state, getStartId(state.getRun()));
+    return state.getSuspendedStartIdsCount() > 0
+        && isSuspended(state, ChainOrigins.getStartId(state.getRun()));
   }
 
   public static boolean isSuspended(WorkflowStateOrBuilder state, String startId) {
     return state.getSuspendedStartIdsList().contains(startId);
-  }
-
-  public static String getStartId(RunState run) {
-    RunStarted origin = run.getOrigin();
-    return origin.getParentMessageId().isEmpty()
-        ? origin.getRequestId()
-        : origin.getParentMessageId();
   }
 
   public static void applyChanged(WorkflowState.Builder state, SuspensionChanged change) {
@@ -46,63 +37,41 @@ public final class Suspensions {
       startIds.add(change.getStartId());
     }
     state.clearSuspendedStartIds().addAllSuspendedStartIds(startIds);
-    if (!state.hasRun()) {
-      trimTombstone(state);
-    }
-  }
-
-  /** Adds {@code child}, which replaces the oldest closed child of its chain at the limit. */
-  public static void applyDetached(WorkflowState.Builder state, ChildDetached child) {
-    if (child.getClosed()) {
-      List<ChildDetached> closedChildren = listClosedChildren(state, child.getParentStartId());
-      if (closedChildren.size() >= MAX_RETAINED_CLOSED_COUNT) {
-        int oldestIndex = state.getDetachedChildrenList().indexOf(closedChildren.getFirst());
-        state.removeDetachedChildren(oldestIndex).clearRestoredStartId();
-      }
-    }
-    if (state.hasRun() || isSuspended(state, child.getParentStartId())) {
-      state.addDetachedChildren(child);
-    }
   }
 
   /**
-   * Retains only the children of suspended chains. Sites reclaim a tombstone without such a chain
-   * at different times, so it must equal the empty state.
+   * Resumes a child whose suspension has rolled back at its parent, and terminates one whose
+   * adoption has. The child of a suspended parent gets its next mode from that parent.
    */
-  public static void trimTombstone(WorkflowState.Builder state) {
-    List<ChildDetached> retained =
-        state.getDetachedChildrenList().stream()
-            .filter(child -> isSuspended(state, child.getParentStartId()))
-            .toList();
-    state.clearDetachedChildren().addAllDetachedChildren(retained).clearRestoredStartId();
-  }
-
-  public static void applyRestored(WorkflowState.Builder state, ChildrenRestored restored) {
-    if (state.hasRun() || isSuspended(state, restored.getParentStartId())) {
-      state.setRestoredStartId(restored.getParentStartId());
+  public static void receiveReport(Decision decision, WorkflowMessage report) {
+    WorkflowState state = decision.getState();
+    String startId = report.getChildMessageId();
+    ChildMode mode = ChildModes.requireKnownMode(report.getChildModeReport());
+    if (ChildModes.findUnconfirmedCommand(state, startId) != null) {
+      return;
+    }
+    if (mode != CHILD_MODE_SUSPENDED) {
+      Orphans.terminateOrphans(decision, orphan -> orphan.getMessageId().equals(startId));
+    } else if (Orphans.findOrphan(state, startId) == null
+        && !mayHaveSuspendedParent(state, startId)) {
+      ChildModes.sendCommand(
+          decision, report.getSender().getWorkflowId(), startId, CHILD_MODE_RUNNING);
     }
   }
 
-  static List<ChildDetached> listDetachedChildren(WorkflowStateOrBuilder state, String startId) {
-    return state.getDetachedChildrenList().stream()
-        .filter(child -> child.getParentStartId().equals(startId))
-        .toList();
-  }
-
-  private static List<ChildDetached> listClosedChildren(
-      WorkflowStateOrBuilder state, String startId) {
-    return listDetachedChildren(state, startId).stream().filter(ChildDetached::getClosed).toList();
-  }
-
-  /** Bounds the list of a workflow ID that detaches children in run after run. */
-  public static void trimDetachedChildren(WorkflowState.Builder state) {
-    int excessCount = state.getDetachedChildrenCount() - MAX_RETAINED_DETACHED_COUNT;
-    // The children of a suspended chain are suspended too, and must get its next mode.
-    if (excessCount > 0 && state.getSuspendedStartIdsCount() == 0) {
-      List<ChildDetached> retained =
-          state.getDetachedChildrenList().stream().skip(excessCount).toList();
-      state.clearDetachedChildren().addAllDetachedChildren(retained);
-      state.clearRestoredStartId();
+  static void setSuspended(Decision decision, String startId, boolean isSuspended) {
+    if (isSuspended != isSuspended(decision.getState(), startId)) {
+      decision.appendRecord(
+          TransitionRecord.newBuilder()
+              .setSuspensionChanged(
+                  SuspensionChanged.newBuilder().setStartId(startId).setSuspended(isSuspended)));
     }
+  }
+
+  private static boolean mayHaveSuspendedParent(WorkflowState parent, String startId) {
+    boolean isPending =
+        parent.getRun().getChildrenList().stream()
+            .anyMatch(child -> child.getMessageId().equals(startId));
+    return isPending ? isSuspended(parent) : parent.getSuspendedStartIdsCount() > 0;
   }
 }

@@ -1,9 +1,13 @@
 package dev.anabranch.engine.message;
 
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
+
 import com.google.common.hash.Hasher;
+import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Lineage;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.nio.charset.StandardCharsets;
@@ -50,6 +54,16 @@ public final class MessageIds {
     return run.getTerminatedOrphanIdsList().contains(id) ? getReplacementId(run, id) : id;
   }
 
+  /** Returns {@code startId}, or its replacement if an orphan with that ID has been terminated. */
+  public static String getUnusedId(WorkflowState state, String startId) {
+    String id = startId;
+    while (state.getRun().getTerminatedOrphanIdsList().contains(id)
+        || ChildModes.findUnconfirmedCommand(state, id) == CHILD_MODE_TERMINATED) {
+      id = getReplacementId(state.getRun(), id);
+    }
+    return id;
+  }
+
   /** Returns the ID that follows {@code messageId}, which cannot start a child again. */
   public static String getReplacementId(RunStateOrBuilder run, String messageId) {
     String id = messageId;
@@ -75,10 +89,6 @@ public final class MessageIds {
 
   public static String forModeCommand(String startId) {
     return startId + "/mode";
-  }
-
-  public static String forModeReport(String startId) {
-    return startId + "/mode-report";
   }
 
   /** The ID of the message that reports that a rollback has ended a child. */

@@ -6,6 +6,7 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.ChildStartHandler;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.TerminateHandler;
@@ -58,11 +59,7 @@ public final class MessageReceiver {
               decision, message, receipt.build(), inputs.hasInput(inputId));
       case CHILD_RESULT_EVENT -> {
         boolean isAwaited =
-            ChildResults.deliverResult(
-                decision,
-                message.getChildResultEvent(),
-                receipt.build(),
-                message.getHasDetachedChildren());
+            ChildResults.deliverResult(decision, message.getChildResultEvent(), receipt.build());
         boolean isAccepted = isAwaited || inputs.hasInput(inputId);
         yield toReply(isAccepted ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
@@ -73,7 +70,8 @@ public final class MessageReceiver {
           yield toReply(Outcome.OUTCOME_ACCEPTED);
         }
         InputOccurrence earlier = inputs.findInput(inputId);
-        if (earlier == null) {
+        if (earlier == null
+            || (!isStop(message) && earlier.getDisposition() == INPUT_DISPOSITION_REFUSED)) {
           yield toReply(receiveRequest(decision, message, receipt));
         }
         yield toReply(
@@ -82,7 +80,7 @@ public final class MessageReceiver {
                 : Outcome.OUTCOME_ACCEPTED);
       }
       case CHILD_MODE_COMMAND -> {
-        boolean isFound = ChildModes.receiveCommand(decision, message, inputs::hasInput);
+        boolean isFound = ChildModes.receiveCommand(decision, message, inputs);
         yield toReply(isFound ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
       case CHILD_MODE_REPORT -> receiveModeReport(decision, message);
@@ -100,11 +98,34 @@ public final class MessageReceiver {
     Outbox.confirmChildStart(decision, message.getChildMessageId());
   }
 
+  /**
+   * Records that the sender of {@code message} gets a failure, if it is a signal. A delivery on a
+   * losing branch is then accounted for, also one by an earlier release.
+   */
+  public static void recordRefusedSignal(Decision decision, WorkflowMessage message) {
+    if (message.getRequestEvent().hasWorkflowExecutionSignaledEventAttributes()) {
+      recordRefusal(decision, message.getRequestEvent(), createReceipt(message));
+    }
+  }
+
+  /** Returns whether {@code message} cancels or terminates its target. */
+  public static boolean isStop(WorkflowMessage message) {
+    return message.hasRequestEvent()
+        && !message.getRequestEvent().hasWorkflowExecutionSignaledEventAttributes();
+  }
+
+  /** Returns false if {@code message} addresses whichever run of its target is current. */
+  public static boolean namesChain(WorkflowMessage message) {
+    return message.getChildOnly()
+        || !message.getChildMessageId().isEmpty()
+        || !message.getTarget().getRunId().isEmpty();
+  }
+
   private static MessageReply receiveModeReport(Decision decision, WorkflowMessage report) {
     if (!decision.getState().hasTipId()) {
       return toReply(Outcome.OUTCOME_NOT_FOUND);
     }
-    ChildModes.receiveReport(decision, report);
+    Suspensions.receiveReport(decision, report);
     return toReply(Outcome.OUTCOME_ACCEPTED);
   }
 
@@ -200,11 +221,15 @@ public final class MessageReceiver {
       return Outcome.OUTCOME_SIGNAL_LIMIT_EXCEEDED;
     }
     SignalHandler.checkBackpressure(decision.getRun(), event);
+    ChildResults.recordStartOfSender(
+        decision,
+        event.getWorkflowExecutionSignaledEventAttributes().getExternalWorkflowExecution());
     EventBuffer.deliverInput(decision, event, receipt);
     return Outcome.OUTCOME_ACCEPTED;
   }
 
-  private static boolean isTarget(Decision decision, WorkflowMessage message) {
+  /** Returns whether the request {@code message} addresses the current run. */
+  public static boolean isTarget(Decision decision, WorkflowMessage message) {
     RunState run = decision.getRun();
     if (!message.getChildMessageId().isEmpty()) {
       return message.getChildMessageId().equals(run.getOrigin().getParentMessageId());

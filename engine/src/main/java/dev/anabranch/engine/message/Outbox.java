@@ -43,6 +43,20 @@ public final class Outbox {
     }
   }
 
+  /**
+   * Answers the cancellations of the child {@code startMessageId}, whose result has arrived. They
+   * succeed against a closed run, and the Go SDK needs their replies before that result.
+   */
+  public static void recordCancellationReplies(Decision decision, String startMessageId) {
+    for (WorkflowMessage message : decision.getState().getOutboxList()) {
+      if (message.getChildOnly()
+          && message.getPendingChildMessageId().equals(startMessageId)
+          && MessageReceiver.isStop(message)) {
+        recordReply(decision, message, MessageReply.getDefaultInstance());
+      }
+    }
+  }
+
   /** Removes {@code message} without a record of its effect. */
   public static void confirmMessage(Decision decision, WorkflowMessage message) {
     confirmMessage(decision, message, TransitionIds.NONE);

@@ -5,7 +5,7 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
 import com.google.rpc.Code;
-import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.history.TransitionIds;
@@ -66,7 +66,7 @@ public final class ReinjectionHandler {
 
   /** Like a parent, a schedule has acted on the close of its workflow, which is therefore final. */
   public static boolean canReopen(RunState run) {
-    return run.getReopenable() && !ChildModes.isScheduledChain(run);
+    return run.getReopenable() && !ChainOrigins.isScheduledChain(run);
   }
 
   /**
@@ -265,7 +265,7 @@ public final class ReinjectionHandler {
       return false;
     }
     if (!receipt.getChildMessageId().isEmpty()) {
-      return ChildResults.deliverResult(decision, event, receipt, /* mayHaveDescendants= */ true);
+      return ChildResults.deliverResult(decision, event, receipt);
     }
     RunState run = decision.getRun();
     if (!Runs.isOpen(run) || !InputIds.isForRun(input.getReceipt(), run)) {

@@ -15,7 +15,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hasher;
 import dev.anabranch.engine.activity.Activities;
-import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
@@ -117,7 +117,7 @@ public final class StepTracker {
     this.selector = new StepSelector(request.getLostStepsList());
     this.children = new ChildTracker(tree);
     this.parents = new ParentTracker(tree, request);
-    this.path = new PathState(Suspensions.getStartId(baseState.getRun()));
+    this.path = new PathState(ChainOrigins.getStartId(baseState.getRun()));
     this.transition = Transition.newBuilder().setId(baseState.getTipId()).build();
     tree.getSegments()
         .forEach(segment -> statesByForkId.put(segment.getParentId(), new PathState("")));
@@ -193,7 +193,7 @@ public final class StepTracker {
   private void addRecord(String runId, TransitionRecord record) {
     if (record.hasRunStarted()) {
       RunState run = RunState.newBuilder().setOrigin(record.getRunStarted()).build();
-      path = new PathState(Suspensions.getStartId(run));
+      path = new PathState(ChainOrigins.getStartId(run));
     }
     if (request.getStartId().isEmpty()) {
       parents.addRecord(transition.getId(), record);

@@ -1,6 +1,5 @@
 package dev.anabranch.engine.run;
 
-import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.state.Deadlines;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
@@ -47,6 +46,5 @@ public final class DeletionHandler {
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setRunDeleted(RunDeleted.newBuilder().setRunId(deletedRunId)));
-    Orphans.terminateUnadoptableOrphans(decision);
   }
 }

@@ -9,6 +9,7 @@ import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAI
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.InheritedChildren;
 import dev.anabranch.engine.child.ParentClosePolicies;
@@ -275,7 +276,7 @@ public final class ResetHandler {
       SignalBacklog backlog,
       boolean canScheduleTask) {
     if (Suspensions.isSuspended(decision.getState())
-        || Suspensions.isSuspended(decision.getState(), Suspensions.getStartId(baseRun))) {
+        || Suspensions.isSuspended(decision.getState(), ChainOrigins.getStartId(baseRun))) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
           "Workflow %s cannot be reset while it is suspended: its start was rolled back after a failover."
@@ -306,7 +307,7 @@ public final class ResetHandler {
         Stream.concat(baseEvents.stream(), baseRun.getBufferedEventsList().stream()).toList();
     InheritedChildren.identifyChildren(decision, baseRun, allBaseEvents);
     ParentClosePolicies.closeChildrenExceptPending(decision, abandonedChildren);
-    InheritedChildren.reconnectChildren(decision, allBaseEvents);
+    InheritedChildren.reconnectChildren(decision, baseRun, allBaseEvents);
     ExternalCommandHandler.resendPendingRequests(decision, inheritedEvents);
   }
 

@@ -11,8 +11,7 @@ import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTIO
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
-import dev.anabranch.engine.child.ChildModes;
-import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
@@ -68,10 +67,9 @@ public final class RunApplier {
     }
     if (started.getLineage().getRunIndex() > 0) {
       run.addAllTerminatedOrphanIds(state.getRunOrBuilder().getTerminatedOrphanIdsList());
-      run.setContinuesScheduledRun(ChildModes.isScheduledChain(state.getRun()));
+      run.setContinuesScheduledRun(ChainOrigins.isScheduledChain(state.getRun()));
     }
     state.setRun(run).clearDeletedRunId();
-    Suspensions.trimDetachedChildren(state);
   }
 
   public static void applyRunDeleted(WorkflowState.Builder state, RunDeleted deleted) {
@@ -80,12 +78,12 @@ public final class RunApplier {
           .setDeletedParentMessageId(state.getRunOrBuilder().getOrigin().getParentMessageId())
           .setDeletedRun(summarizeRun(state.getRun()))
           .clearRun()
+          .clearOrphanedStartId()
           .clearCompletedInputs()
           .clearSalvagedInputs()
           .clearEvictedResultBound()
           .clearOverrideOriginId()
           .setDeletedRunId(deleted.getRunId());
-      Suspensions.trimTombstone(state);
     }
   }
 
@@ -212,6 +210,8 @@ public final class RunApplier {
         .clearBufferedEvents()
         .clearActivities()
         .clearTimers()
+        .addAllUnstartedChildren(
+            run.getChildrenList().stream().filter(child -> child.getRunId().isEmpty()).toList())
         .clearChildren()
         .clearExternalRequests()
         .clearMessageFingerprints();

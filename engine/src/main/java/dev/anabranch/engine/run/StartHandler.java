@@ -9,7 +9,8 @@ import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_P
 import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_TERMINATE_IF_RUNNING;
 
 import com.google.rpc.Code;
-import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.child.ChainOrigins;
+import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
@@ -91,7 +92,7 @@ public final class StartHandler {
         RunStarted.newBuilder()
             .setRunId(decision.generateUuid())
             .setRootVersion(decision.getFailoverVersion())
-            .setIsSuspendable(ChildModes.namesSchedule(request.getSearchAttributes())),
+            .setIsSuspendable(ChainOrigins.namesSchedule(request.getSearchAttributes())),
         StartRequests.createStartedEvent(decision, request),
         TransitionRecord.newBuilder());
   }
@@ -129,7 +130,7 @@ public final class StartHandler {
   /** Returns the error if the policies of {@code request} forbid replacing the current run. */
   public static @Nullable ApiException findConflict(
       Decision decision, StartWorkflowExecutionRequest request) {
-    if (!decision.hasRun() || isTerminatedOrphan(decision.getRun())) {
+    if (!decision.hasRun() || Orphans.isClosedOrphan(decision.getState())) {
       return null;
     }
     WorkflowIdReusePolicy reusePolicy = request.getWorkflowIdReusePolicy();

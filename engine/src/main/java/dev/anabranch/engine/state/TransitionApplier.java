@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.anabranch.engine.activity.ActivityApplier;
 import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.child.ChildApplier;
+import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.MessageApplier;
 import dev.anabranch.engine.reconciliation.HeldInputs;
@@ -162,8 +163,8 @@ public final class TransitionApplier {
       case CHILD_ORPHANED -> state.addOrphanedChildren(record.getChildOrphaned());
       case CHILD_REPLACED -> ChildApplier.applyReplaced(getRunBuilder(), record.getChildReplaced());
       case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
-      case CHILDREN_RESTORED -> Suspensions.applyRestored(state, record.getChildrenRestored());
-      case CHILD_DETACHED -> Suspensions.applyDetached(state, record.getChildDetached());
+      case CHILDREN_RESTORED -> DetachedChildren.applyRestored(state, record.getChildrenRestored());
+      case CHILD_DETACHED -> {}
       case UNDELIVERED_EVENT -> InputsAfterClose.applyUndelivered(state, record);
       case VERSION_CLAIMED, SCHEDULE_ACTION_STARTED -> {}
       case KIND_NOT_SET ->

@@ -4,25 +4,27 @@ import static dev.anabranch.engine.testing.Commands.completeRun;
 import static dev.anabranch.engine.testing.Commands.continueAsNew;
 import static dev.anabranch.engine.testing.Commands.startChild;
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.RollbackTermination;
-import dev.anabranch.engine.task.StartedWorkflowTask;
-import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.transition.ChildMode;
+import dev.anabranch.protocol.transition.ChildModeMessage;
+import dev.anabranch.protocol.transition.ChildOrphaned;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
-import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,173 +48,94 @@ class OrphansTest {
   }
 
   @Test
-  void orphanDispatchesNothingUntilItIsAdopted() {
-    suspendChild();
+  void orphanIsTerminatedWhateverItsPolicy() {
+    child.startTask();
 
-    assertThat(child.getTasks()).isEmpty();
-    Optional<StartedWorkflowTask> task =
-        child.decide(decision -> WorkflowTaskHandler.startTask(decision, "worker", "", false));
-    assertThat(task).isEmpty();
+    reportLoss();
 
-    winner.completeTask(START_CHILD);
+    assertTerminatedAsOrphan(child);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedStartGetsANewChildWhateverTheReusePolicy(boolean isOrphanClosed) {
+    String orphanRunId = child.getRun().getRunId();
+    if (isOrphanClosed) {
+      child.completeTask(completeRun("arrived"));
+    }
+    reportLoss();
+    Command.Builder start = START_CHILD.toBuilder();
+    start
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE);
+
+    winner.completeTask(start.build());
+    deliverMessages(child, winner);
     deliverMessages(winner, child);
 
     assertThat(child.getTasks()).hasSize(1);
-  }
-
-  @Test
-  void suspensionFailsTheStartedWorkflowTask() {
-    child.startTask();
-    suspendChild();
-
-    assertThat(child.getEventTypes(4)).startsWith("WorkflowTaskFailed");
-    assertThat(child.getTasks()).isEmpty();
-    TestBranch.assertFailsWith(Code.FAILED_PRECONDITION, () -> child.reset(4));
+    assertThat(winner.getRun().getChildren(0).getRunId())
+        .isEqualTo(child.getRun().getRunId())
+        .isNotEqualTo(orphanRunId);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void grandchildIsSuspendedAndResumedWithTheOrphan(boolean isChildClosed) {
-    startAndSuspendGrandchild(isChildClosed);
-    assertThat(grandchild.getTasks()).isEmpty();
-
-    winner.completeTask(START_CHILD);
-    deliverMessages(winner, child);
-    deliverMessages(child, grandchild);
-
-    assertThat(grandchild.getTasks()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void descendantsAreTerminatedWhenTheParentClosesWhateverTheirPolicy(boolean isChildClosed) {
-    startAndSuspendGrandchild(isChildClosed);
-
-    winner.completeTask(completeRun("done"));
-    deliverMessages(winner, child);
-    deliverMessages(child, grandchild);
-
-    assertThat(child.getRun().hasCloseEvent()).isTrue();
-    assertThat(grandchild.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
-    assertThat(child.getState().getSuspendedStartIdsList()).isEmpty();
-  }
-
-  @Test
-  void grandchildWhoseCloseRolledBackIsResumedAlthoughItsResultArrived() {
-    child.completeTask(START_GRANDCHILD);
-    deliverMessages(child, grandchild);
-    TestBranch winningGrandchild = grandchild.fork();
-    grandchild.completeTask(completeRun("arrived"));
-    suspendChild();
-    deliverMessages(child, winningGrandchild);
-    deliverMessages(grandchild, child);
-
-    winner.completeTask(START_CHILD);
-    deliverMessages(winner, child);
-    deliverMessages(child, winningGrandchild);
-
-    assertThat(winningGrandchild.getTasks()).hasSize(1);
-  }
-
-  @Test
-  void grandchildWhoseCloseRolledBackIsResumedAlthoughItsResultWasReinjected() {
-    child.completeTask(START_GRANDCHILD);
-    deliverMessages(child, grandchild);
-    TestBranch winningChild = child.fork();
-    TestBranch winningGrandchild = grandchild.fork();
-    grandchild.completeTask(completeRun("arrived"));
-    deliverMessages(grandchild, child);
-    winner.reinjectFrom(loser);
-    deliverMessages(winner, winningChild);
-    winningChild.deliverMessagesTo(winningGrandchild);
-    winningChild.reinjectFrom(child);
-    // The report equals the unconfirmed command, so it causes no correction.
-    deliverMessages(winningGrandchild, winningChild);
-    assertThat(winningGrandchild.getTasks()).isEmpty();
-
-    winner.completeTask(START_CHILD);
-    deliverMessages(winner, winningChild);
-    deliverMessages(winningChild, winningGrandchild);
-
-    assertThat(winningGrandchild.getTasks()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commandsReachAGrandchildWhoseCloseRolledBackAfterItsResultArrived(boolean isAdopted) {
-    child.completeTask(START_GRANDCHILD);
-    deliverMessages(child, grandchild);
-    TestBranch winningGrandchild = grandchild.fork();
-    grandchild.completeTask(completeRun("arrived"));
-    deliverMessages(grandchild, child);
-
-    suspendChild();
-    deliverMessages(child, winningGrandchild);
-
-    assertSuspendedUntilParentDecides(winningGrandchild, isAdopted);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commandsReachAReopenedGrandchildThatTheStateHasDropped(boolean isAdopted) {
-    child.completeTask(START_GRANDCHILD);
-    deliverMessages(child, grandchild);
-    TestBranch winningGrandchild = grandchild.fork();
-    grandchild.completeTask(completeRun("arrived"));
-    deliverMessages(grandchild, child);
-    for (int index = 0; index < 2 * Suspensions.MAX_RETAINED_CLOSED_COUNT; index++) {
-      TestBranch sibling = new TestBranch("stop-" + index);
-      child.completeTask(startChild("stop-" + index, PARENT_CLOSE_POLICY_ABANDON));
-      deliverMessages(child, sibling);
-      sibling.completeTask(completeRun("arrived"));
-      deliverMessages(sibling, child);
+  void orphanReleasesItsWorkflowIdToAnotherChild(boolean isLossKnownFirst) {
+    Command.Builder otherStart = START_CHILD.toBuilder();
+    otherStart
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .getWorkflowTypeBuilder()
+        .setName("OtherType");
+    if (isLossKnownFirst) {
+      winner.reinjectFrom(loser);
     }
-    assertThat(child.getState().getDetachedChildrenList())
-        .hasSize(Suspensions.MAX_RETAINED_CLOSED_COUNT);
 
+    winner.completeTask(otherStart.build());
     winner.reinjectFrom(loser);
-    WorkflowMessage command = winner.getState().getOutbox(0);
+    winner.deliverMessagesTo(child);
     deliverMessages(winner, child);
-    assertThat(TrimmedChildren.requiresRestoration(child.getState(), command)).isTrue();
-    var children =
-        child.getTransitions().stream()
-            .flatMap(transition -> TrimmedChildren.groupChildren(transition).values().stream())
-            .flatMap(List::stream)
-            .toList();
-    child.execute(decision -> TrimmedChildren.restoreChildren(decision, command, children));
-    deliverMessages(child, winningGrandchild);
 
-    assertSuspendedUntilParentDecides(winningGrandchild, isAdopted);
+    assertThat(child.getRun().getStart().getWorkflowType().getName()).isEqualTo("OtherType");
+    assertThat(winner.getRun().getChildren(0).getRunId()).isEqualTo(child.getRun().getRunId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void descendantsAreTerminatedWhateverTheirPolicy(boolean isChildClosed) {
+    startGrandchild();
+    if (isChildClosed) {
+      child.completeTask(completeRun("arrived"));
+    }
+
+    reportLoss();
+    deliverMessages(child, grandchild);
+
+    assertTerminatedAsOrphan(grandchild);
   }
 
   @Test
-  void suspensionOfAGrandchildEndsAlthoughAnOperatorTerminatedTheOrphan() {
-    child.completeTask(startChild("stop", PARENT_CLOSE_POLICY_TERMINATE));
-    suspendChild();
-    child.terminate();
+  void deletedOrphanForwardsItsTermination() {
+    startGrandchild();
+    child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
+
+    reportLoss();
     deliverMessages(child, grandchild);
 
-    winner.completeTask(completeRun("done"));
-    deliverMessages(winner, child);
-    deliverMessages(child, grandchild);
-
-    assertThat(grandchild.getState().getSuspendedStartIdsList()).isEmpty();
+    assertTerminatedAsOrphan(grandchild);
   }
 
   @Test
-  void suspensionReachesTheAbandonedChildOfACompletedGrandchild() {
-    TestBranch descendant = new TestBranch("scan");
-    child.completeTask(START_GRANDCHILD);
-    deliverMessages(child, grandchild);
-    grandchild.completeTask(startChild("scan", PARENT_CLOSE_POLICY_ABANDON), completeRun("done"));
-    grandchild.deliverMessagesTo(descendant);
+  void terminationReachesAGrandchildWhoseCloseRolledBackAfterItsResultArrived() {
+    startGrandchild();
+    TestBranch winningGrandchild = grandchild.fork();
+    grandchild.completeTask(completeRun("arrived"));
     deliverMessages(grandchild, child);
 
-    suspendChild();
-    deliverMessages(child, grandchild);
-    deliverMessages(grandchild, descendant);
+    reportLoss();
+    deliverMessages(child, winningGrandchild);
 
-    assertThat(Suspensions.isSuspended(descendant.getState())).isTrue();
+    assertTerminatedAsOrphan(winningGrandchild);
   }
 
   enum GrandchildEnd {
@@ -223,7 +146,7 @@ class OrphansTest {
 
   @ParameterizedTest
   @EnumSource
-  void suspensionReachesAnAbandonedDescendantWithoutAResultMessage(GrandchildEnd end) {
+  void terminationReachesAnAbandonedDescendantWithoutAResultMessage(GrandchildEnd end) {
     TestBranch descendant = new TestBranch("scan");
     child.completeTask(startChild("stop", PARENT_CLOSE_POLICY_TERMINATE));
     child.deliverMessagesTo(grandchild);
@@ -242,97 +165,45 @@ class OrphansTest {
     deliverMessages(winningChild, grandchild);
     deliverMessages(grandchild, descendant);
 
-    assertThat(Suspensions.isSuspended(descendant.getState())).isTrue();
+    assertTerminatedAsOrphan(descendant);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void deletedOrphanPassesCommandsToItsSuspendedChildren(boolean isAdopted) {
-    startAndSuspendGrandchild(/* isChildClosed= */ true);
-
-    child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
+  @Test
+  void terminationReachesTheAbandonedChildOfACompletedGrandchild() {
+    TestBranch descendant = new TestBranch("scan");
+    child.completeTask(START_GRANDCHILD);
     deliverMessages(child, grandchild);
+    grandchild.completeTask(startChild("scan", PARENT_CLOSE_POLICY_ABANDON), completeRun("done"));
+    grandchild.deliverMessagesTo(descendant);
+    deliverMessages(grandchild, child);
 
-    assertSuspendedUntilParentDecides(grandchild, isAdopted);
-    assertThat(child.getState().getSuspendedStartIdsList()).isEmpty();
-    assertThat(child.getState().getDetachedChildrenList()).isEmpty();
+    reportLoss();
+    deliverMessages(child, grandchild);
+    deliverMessages(grandchild, descendant);
+
+    assertTerminatedAsOrphan(descendant);
   }
 
   @Test
-  void orphanReleasesItsWorkflowIdToAnotherChildAndIsNotAdoptedAfterwards() {
-    suspendChild();
-    Command.Builder otherStart = START_CHILD.toBuilder();
-    otherStart
-        .getStartChildWorkflowExecutionCommandAttributesBuilder()
-        .getWorkflowTypeBuilder()
-        .setName("OtherType");
-
-    winner.completeTask(otherStart.build());
-    deliverMessages(winner, child);
-    assertThat(child.getRun().getStart().getWorkflowType().getName()).isEqualTo("OtherType");
-    child.completeTask(completeRun("arrived"));
-    deliverMessages(child, winner);
-    winner.completeTask(START_CHILD);
-    deliverMessages(winner, child);
-
-    assertThat(child.getTasks()).hasSize(1);
-  }
-
-  @Test
-  void childResumesWhenTheBranchThatStartedItWinsAgain() {
-    suspendChild();
-
-    deliverMessages(child, loser);
-    deliverMessages(loser, child);
-
-    assertThat(child.getTasks()).hasSize(1);
-  }
-
-  @Test
-  void childIsSuspendedAgainWhenItsAdoptionRollsBack() {
-    suspendChild();
-    TestBranch nextWinner = winner.fork();
-    winner.completeTask(START_CHILD);
-    deliverMessages(winner, child);
-
-    deliverMessages(child, nextWinner);
-    deliverMessages(nextWinner, child);
-
-    assertThat(child.getTasks()).isEmpty();
-  }
-
-  @Test
-  void childThatAnAdoptionCreatedIsSuspendedWhenTheAdoptionRollsBack() {
-    TestBranch newChild = new TestBranch("leg");
-    winner.reinjectFrom(loser);
-    deliverMessages(winner, newChild);
-    TestBranch nextWinner = winner.fork();
-    winner.completeTask(START_CHILD);
-    deliverMessages(winner, newChild);
-
-    deliverMessages(newChild, nextWinner);
-    deliverMessages(nextWinner, newChild);
-
-    assertThat(newChild.getState().hasRun()).isTrue();
-    assertThat(newChild.getTasks()).isEmpty();
-  }
-
-  @Test
-  void runThatAScheduleStartedAndAdoptedIsSuspendedWhenTheAdoptionRollsBack() {
+  void terminationReachesTheAbandonedChildOfAScheduledWorkflowThatContinuedAsNew() {
     TestBranch scheduled = new TestBranch("leg");
+    scheduled.start(
+        request ->
+            request
+                .setRequestId(child.getRun().getRunId())
+                .getSearchAttributesBuilder()
+                .putIndexedFields(
+                    "TemporalScheduledById",
+                    Payload.newBuilder().setData(ByteString.copyFromUtf8("\"nightly\"")).build()));
+    scheduled.completeTask(continueAsNew());
+    scheduled.completeTask(START_GRANDCHILD, completeRun("done"));
+    deliverMessages(scheduled, grandchild);
+
     winner.reinjectFrom(loser);
     deliverMessages(winner, scheduled);
-    TestBranch nextWinner = winner.fork();
-    String startId = child.getRun().getRunId();
-    scheduled.start(request -> request.setRequestId(startId));
-    winner.execute(
-        decision -> ChildModes.sendCommand(decision, "leg", startId, CHILD_MODE_RUNNING));
-    deliverMessages(winner, scheduled);
+    deliverMessages(scheduled, grandchild);
 
-    deliverMessages(scheduled, nextWinner);
-    deliverMessages(nextWinner, scheduled);
-
-    assertThat(scheduled.getTasks()).isEmpty();
+    assertTerminatedAsOrphan(grandchild);
   }
 
   @ParameterizedTest
@@ -353,26 +224,6 @@ class OrphansTest {
         .isNotEqualTo(child.getRun().getRunId());
   }
 
-  @Test
-  void replacementThatRollsBackIsSuspendedAndAdopted() {
-    TestBranch rival = loseChildToAClosedRun();
-    TestBranch nextWinner = winner.fork();
-    winner.completeTask(START_CHILD);
-    winner.deliverMessagesTo(rival);
-    deliverMessages(winner, rival);
-    String replacementRunId = rival.getRun().getRunId();
-    nextWinner.reinjectFrom(winner);
-    deliverMessages(nextWinner, rival);
-    assertThat(rival.getTasks()).isEmpty();
-
-    nextWinner.completeTask(START_CHILD);
-    nextWinner.deliverMessagesTo(rival);
-    deliverMessages(nextWinner, rival);
-
-    assertThat(rival.getTasks()).hasSize(1);
-    assertThat(nextWinner.getRun().getChildren(0).getRunId()).isEqualTo(replacementRunId);
-  }
-
   @ParameterizedTest
   @EnumSource
   void clientCannotTerminateWithTheIdentityOfARollback(RollbackTermination termination) {
@@ -387,48 +238,123 @@ class OrphansTest {
   }
 
   @Test
-  void suspensionReachesTheAbandonedChildOfAScheduledWorkflowThatContinuedAsNew() {
-    TestBranch scheduled = new TestBranch("leg");
-    scheduled.start(
-        request ->
-            request
-                .setRequestId(child.getRun().getRunId())
-                .getSearchAttributesBuilder()
-                .putIndexedFields(
-                    "TemporalScheduledById",
-                    Payload.newBuilder().setData(ByteString.copyFromUtf8("\"nightly\"")).build()));
-    scheduled.completeTask(continueAsNew());
-    scheduled.completeTask(START_GRANDCHILD, completeRun("done"));
-    deliverMessages(scheduled, grandchild);
+  void parentWhoseStartWinsAgainLearnsOfTheTermination() {
+    reportLoss();
 
-    winner.reinjectFrom(loser);
-    deliverMessages(winner, scheduled);
-    deliverMessages(scheduled, grandchild);
+    deliverMessages(child, loser);
 
-    assertThat(Suspensions.isSuspended(grandchild.getState())).isTrue();
+    assertThat(loser.getEventTypes(1)).containsOnlyOnce("ChildWorkflowExecutionTerminated");
   }
 
-  private void assertSuspendedUntilParentDecides(TestBranch descendant, boolean isAdopted) {
-    assertThat(descendant.getTasks()).isEmpty();
-
-    winner.completeTask(isAdopted ? START_CHILD : completeRun("done"));
+  @Test
+  void replacementThatRollsBackIsReplacedToo() {
+    TestBranch nextWinner = winner.fork();
+    reportLoss();
+    winner.completeTask(START_CHILD);
     deliverMessages(winner, child);
-    deliverMessages(child, descendant);
+    String replacementRunId = child.getRun().getRunId();
+    nextWinner.reinjectFrom(winner);
+    deliverMessages(nextWinner, child);
+    assertTerminatedAsOrphan(child);
 
-    if (isAdopted) {
-      assertThat(descendant.getTasks()).hasSize(1);
-    } else {
-      assertThat(descendant.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
-    }
+    nextWinner.completeTask(START_CHILD);
+    deliverMessages(nextWinner, child);
+
+    assertThat(child.getTasks()).hasSize(1);
+    assertThat(child.getRun().getRunId()).isNotEqualTo(replacementRunId);
   }
 
-  private void startAndSuspendGrandchild(boolean isChildClosed) {
-    child.completeTask(START_GRANDCHILD);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedSuspensionEndsWhenTheParentRepeatsTheStart(boolean isChildClosed) {
+    storeSuspensions(isChildClosed);
+
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, child);
     deliverMessages(child, grandchild);
+
+    assertThat(child.getState().getSuspendedStartIdsList()).isEmpty();
+    assertThat(grandchild.getTasks()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedSuspensionEndsWhenTheParentCloses(boolean isChildClosed) {
+    storeSuspensions(isChildClosed);
+
+    winner.completeTask(completeRun("done"));
+    deliverMessages(winner, child);
+    deliverMessages(child, grandchild);
+
+    assertThat(child.getState().getSuspendedStartIdsList()).isEmpty();
+    assertThat(grandchild.getState().getSuspendedStartIdsList()).isEmpty();
+    assertTerminatedAsOrphan(grandchild);
+  }
+
+  @Test
+  void storedSuspensionEndsWhenTheBranchThatStartedTheChildWinsAgain() {
+    storeSuspensions(/* isChildClosed= */ false);
+    storeReport(CHILD_MODE_SUSPENDED);
+
+    deliverMessages(child, loser);
+    deliverMessages(loser, child);
+
+    assertThat(child.getTasks()).hasSize(1);
+  }
+
+  @Test
+  void orphanWhoseStoredAdoptionRolledBackIsTerminated() {
+    storeSuspensions(/* isChildClosed= */ false);
+    TestBranch nextWinner = winner.fork();
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, child);
+    storeReport(CHILD_MODE_RUNNING);
+
+    deliverMessages(child, nextWinner);
+    deliverMessages(nextWinner, child);
+
+    assertTerminatedAsOrphan(child);
+  }
+
+  /** Writes the records with which release 0.3.0 suspends the child and its grandchild. */
+  private void storeSuspensions(boolean isChildClosed) {
+    String startId = child.getRun().getRunId();
+    startGrandchild();
     if (isChildClosed) {
       child.completeTask(completeRun("arrived"));
     }
-    suspendChild();
+    winner.execute(
+        decision -> {
+          decision.appendRecord(
+              TransitionRecord.newBuilder()
+                  .setChildOrphaned(
+                      ChildOrphaned.newBuilder().setMessageId(startId).setWorkflowId("leg")));
+          ChildModes.sendCommand(decision, "leg", startId, CHILD_MODE_SUSPENDED);
+        });
+    deliverMessages(winner, child);
+    deliverMessages(child, grandchild);
+    assertThat(grandchild.getTasks()).isEmpty();
+    TestBranch.assertFailsWith(Code.FAILED_PRECONDITION, () -> child.reset(4));
+  }
+
+  private void storeReport(ChildMode mode) {
+    String startId = child.getRun().getRunId();
+    WorkflowMessage.Builder report =
+        WorkflowMessage.newBuilder()
+            .setId(startId + "/mode-report")
+            .setTarget(child.getRun().getStart().getParentWorkflowExecution())
+            .setChildMessageId(startId)
+            .setChildModeReport(ChildModeMessage.newBuilder().setMode(mode));
+    child.execute(decision -> Outbox.enqueueMessage(decision, report));
+  }
+
+  private static void assertTerminatedAsOrphan(TestBranch orphan) {
+    assertThat(RollbackTermination.ORPHAN.matchesEvent(orphan.getRun().getCloseEvent())).isTrue();
+    assertThat(orphan.getTasks()).isEmpty();
+  }
+
+  private void startGrandchild() {
+    child.completeTask(START_GRANDCHILD);
     deliverMessages(child, grandchild);
   }
 
@@ -443,7 +369,7 @@ class OrphansTest {
     return rival;
   }
 
-  private void suspendChild() {
+  private void reportLoss() {
     winner.reinjectFrom(loser);
     deliverMessages(winner, child);
   }

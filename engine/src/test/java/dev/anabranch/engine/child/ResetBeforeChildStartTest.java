@@ -10,7 +10,6 @@ import io.temporal.api.enums.v1.ParentClosePolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reset point lies between a child's Initiated and Started events. */
 @ParameterizedClass
@@ -71,9 +70,6 @@ class ResetBeforeChildStartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No event of the base run names the child",
-      withExceptions = AssertionError.class)
   void resetOfAClosedParentKeepsAChildWhoseStartItNeverRecorded() {
     parent.signal("schedules another task");
     parent.completeTask(completeRun("done"));
@@ -83,6 +79,22 @@ class ResetBeforeChildStartTest {
     parent.reset(resetEventId);
 
     assertThat(parent.getRun().getChildren(0).getMessageId()).isEqualTo(runId);
+  }
+
+  @Test
+  void secondResetOfAClosedParentKeepsThatChild() {
+    String runId = parent.getRun().getChildren(0).getMessageId();
+    parent.reset(resetEventId);
+    parent.terminate();
+    deliverStart();
+
+    parent.reset(resetEventId);
+    deliverStart();
+
+    assertThat(child.getRun().getRunId()).isEqualTo(runId);
+    assertThat(parent.getEventTypes((int) resetEventId))
+        .contains("ChildWorkflowExecutionStarted")
+        .doesNotContain("StartChildWorkflowExecutionFailed");
   }
 
   private void deliverStart() {

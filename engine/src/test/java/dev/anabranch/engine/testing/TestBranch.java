@@ -340,6 +340,10 @@ public final class TestBranch {
         MessageReply reply =
             target.decide(
                 decision -> MessageReceiver.receiveMessage(decision, message, target::findInput));
+        if (message.hasChildModeCommand()
+            && reply.getOutcome() == MessageReply.Outcome.OUTCOME_ACCEPTED) {
+          DetachedCommands.completeCommand(target, message);
+        }
         execute(decision -> Outbox.recordReply(decision, message, reply));
       }
     }

@@ -73,15 +73,10 @@ public record NodeConfig(
       boolean startupWarmUp) {}
 
   /**
-   * All switches are on by default. The first two exist to measure their gains:
-   * journal/paced-rebuilds.md. Without {@code confirmMessages}, a site creates orphans as release
-   * 0.2.0 does, which tests need: journal/bugs/branches-8-signal-repeated-after-continue-as-new.md.
+   * Both switches are on by default, and exist to measure their gains: journal/paced-rebuilds.md.
    */
   public record Reconciliation(
-      boolean pacing,
-      boolean rebuildFromCheckpoints,
-      boolean confirmMessages,
-      Duration tombstoneRetention) {}
+      boolean pacing, boolean rebuildFromCheckpoints, Duration tombstoneRetention) {}
 
   public record Log(LogFormat format, LogLevel level) {}
 

@@ -128,8 +128,7 @@ public final class Node implements AutoCloseable {
             failover,
             new PinnedRunFinder(topology, router))
         .registerCalls(workflowApi, api);
-    OutboxModule.attachTo(
-        partitionHost, runtime, topology, router, config.reconciliation().confirmMessages());
+    OutboxModule.attachTo(partitionHost, runtime, topology, router);
     wireJobs(runtime, partitionHost);
     wireAdmin(runtime, config);
     wireBackup(runtime, config);

@@ -2,15 +2,13 @@ package dev.anabranch.server.outbox;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.child.OrphanInputs;
-import dev.anabranch.engine.child.TrimmedChildren;
-import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.run.CloseEvents;
+import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
@@ -18,44 +16,43 @@ import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.ChildDetached;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.protocol.transition.WorkflowMessage;
-import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.server.store.WorkflowRows;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one message at the leader of its target's partition.
  *
- * <p>An accepted message always leaves the target's branch at the current failover version, even if
- * it is a duplicate. No tail that arrives later can then roll back the effect that the reply
- * reports.
+ * <p>The response names a transition whose confirmation makes the reply final, also for a failure.
+ * A cancellation or termination is a control operation: it waits for the confirmation of the run's
+ * start, writes a stop marker, and is a barrier for the target's activities.
  */
 final class MessageDelivery {
-  private static final Duration STRANDED_CHILD_TIMEOUT = Duration.ofSeconds(1);
-  private static final int CHILD_PAGE_SIZE = 256;
-  private static final Duration MAX_PAGE_DELAY = Duration.ofMillis(40);
+  /** The message has had no effect, and its sender repeats it. */
+  static final DeliverMessageResponse DEFERRAL =
+      DeliverMessageResponse.newBuilder()
+          .setReply(MessageReply.newBuilder().setOutcome(Outcome.OUTCOME_NOT_FOUND))
+          .setTargetMayBeStranded(true)
+          .build();
 
   private final Partition partition;
   private final DeliverMessageRequest request;
   private final WorkflowMessage message;
   private final WorkflowKey key;
-  private boolean requiresRestoration;
 
   MessageDelivery(Partition partition, DeliverMessageRequest request) {
     this.partition = partition;
@@ -65,43 +62,47 @@ final class MessageDelivery {
   }
 
   CompletableFuture<DeliverMessageResponse> deliverMessage() {
-    if (!message.hasChildModeCommand()) {
-      return deliverOnce();
-    }
-    // A stranded child dispatches its tasks when it arrives, so the command is a long poll.
-    return partition
-        .readWorkflow(key)
-        .thenCompose(
-            before ->
-                deliverOnce()
-                    .thenCompose(
-                        response ->
-                            response.getTargetMayBeStranded()
-                                ? deliverAfterChange(before.state().getTipId())
-                                : completedFuture(response)));
-  }
-
-  private CompletableFuture<DeliverMessageResponse> deliverAfterChange(TransitionId tipId) {
-    return partition
-        .awaitWorkflow(
-            key, snapshot -> !snapshot.state().getTipId().equals(tipId), STRANDED_CHILD_TIMEOUT)
-        .thenCompose(_ -> deliverOnce());
-  }
-
-  private CompletableFuture<DeliverMessageResponse> deliverOnce() {
-    return findAddressedRun()
+    return awaitConfirmedStart()
+        .thenCompose(_ -> findAddressedRun())
         .thenCompose(
             run ->
                 readLateSignals()
                     .thenCompose(
                         signals -> updateTarget(run.filter(each -> !Runs.isOpen(each)), signals)))
         .thenCompose(this::recoverOrphanInputs)
-        .thenCompose(
-            response ->
-                requiresRestoration
-                    ? commandTrimmedChildren().thenApply(response::setUnreplicatedId)
-                    : completedFuture(response))
         .thenApply(this::omitReplicatedId);
+  }
+
+  private CompletableFuture<Void> awaitConfirmedStart() {
+    if (!MessageReceiver.isStop(message)) {
+      return completedFuture(null);
+    }
+    return partition
+        .updateWorkflow(key, update -> Optional.ofNullable(claimUnconfirmedStart(update)))
+        .thenCompose(
+            awaitedId ->
+                awaitedId.isEmpty()
+                    ? completedFuture(null)
+                    : partition
+                        .getConfirmations()
+                        .awaitConfirmed(
+                            key.namespaceId(), awaitedId.get(), OutboxSender.CONFIRMATION_TIMEOUT));
+  }
+
+  /** Returns the transition that has yet to confirm the start of the run that the message stops. */
+  private @Nullable TransitionId claimUnconfirmedStart(WorkflowTransaction update) {
+    Decision decision = update.getDecision();
+    OutboxSender.requireVersion(decision, request.getFailoverVersion());
+    if (!MessageReceiver.isStop(message)
+        || !decision.hasOpenRun()
+        || !MessageReceiver.isTarget(decision, message)) {
+      return null;
+    }
+    TransitionId awaitedId = update.findAwaitedId(decision.getRun().getFirstTransitionId());
+    if (awaitedId != null) {
+      decision.claimVersion();
+    }
+    return awaitedId;
   }
 
   private CompletableFuture<List<WorkflowInput>> readLateSignals() {
@@ -140,54 +141,6 @@ final class MessageDelivery {
         .thenApply(response::setUnreplicatedId);
   }
 
-  /** Returns the tip at which the command has been enqueued for every child of its chain. */
-  private CompletableFuture<TransitionId> commandTrimmedChildren() {
-    return partition
-        .readWorkflow(key)
-        .thenCompose(
-            snapshot ->
-                partition.readRows(key, rows -> readDetachedChildren(rows, snapshot.getBranch())))
-        .thenCompose(this::restoreChildren)
-        .thenCompose(
-            _ -> updateTarget(decision -> TrimmedChildren.finishRestoration(decision, message)));
-  }
-
-  private List<ChildDetached> readDetachedChildren(WorkflowRows rows, Branch branch) {
-    return rows.readInputOccurrences(getDetachedChildrenId()).stream()
-        .filter(occurrence -> branch.contains(occurrence.getTransitionId()))
-        .flatMap(occurrence -> occurrence.getDetachedChildrenList().stream())
-        .toList();
-  }
-
-  private String getDetachedChildrenId() {
-    return InputIds.forDetachedChildren(message.getChildMessageId());
-  }
-
-  private CompletableFuture<?> restoreChildren(List<ChildDetached> children) {
-    CompletableFuture<?> result = completedFuture(null);
-    for (List<ChildDetached> page : Lists.partition(children.reversed(), CHILD_PAGE_SIZE)) {
-      result =
-          result
-              .thenCompose(_ -> partition.getPacer().acquirePermit(page.size(), MAX_PAGE_DELAY))
-              .thenCompose(
-                  _ ->
-                      updateTarget(
-                          decision -> TrimmedChildren.restoreChildren(decision, message, page)));
-    }
-    return result;
-  }
-
-  private CompletableFuture<TransitionId> updateTarget(Consumer<Decision> handler) {
-    return partition.updateWorkflow(
-        key,
-        update -> {
-          Decision decision = update.getDecision();
-          OutboxSender.requireVersion(decision, request.getFailoverVersion());
-          handler.accept(decision);
-          return decision.getState().getTipId();
-        });
-  }
-
   /** Reads the child that a start has created before, or the run that the message names. */
   private CompletableFuture<Optional<RunState>> findAddressedRun() {
     return switch (message.getBodyCase()) {
@@ -217,7 +170,36 @@ final class MessageDelivery {
       WorkflowTransaction update, Optional<RunState> closedRun) {
     Decision decision = update.getDecision();
 
-    OutboxSender.requireVersion(decision, request.getFailoverVersion());
+    if (claimUnconfirmedStart(update) != null) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "The start of workflow %s is not confirmed.".formatted(key.workflowId()));
+    }
+    boolean hadOpenRun = decision.hasOpenRun();
+    boolean canTailWin = update.canTailWin();
+    MessageReply reply = receiveMessage(update, closedRun);
+    if (MessageReceiver.isStop(message)) {
+      reply = completeStop(update, reply, hadOpenRun, canTailWin);
+    }
+    boolean isAccepted = reply.getOutcome() == Outcome.OUTCOME_ACCEPTED;
+    if (!isAccepted) {
+      if (closedRun.isEmpty() && canOutcomeChange(update, reply, canTailWin)) {
+        return DEFERRAL.toBuilder();
+      }
+      recordFailure(update, canTailWin);
+    }
+    var response = DeliverMessageResponse.newBuilder().setReply(reply);
+    if (!decision.getState().hasTipId()) {
+      return response;
+    }
+    if (!isConfirmed(decision.getState().getTipId())) {
+      decision.claimVersion();
+    }
+    return response.setUnreplicatedId(decision.getState().getTipId());
+  }
+
+  private MessageReply receiveMessage(WorkflowTransaction update, Optional<RunState> closedRun) {
+    Decision decision = update.getDecision();
     // A child that has closed can have given its ID to another chain of runs.
     boolean isEarlierChild =
         message.hasChildStart()
@@ -236,68 +218,81 @@ final class MessageDelivery {
       // The engine knows only the current run, and cancelling any closed run succeeds.
       reply = MessageReply.newBuilder().setOutcome(Outcome.OUTCOME_ACCEPTED).build();
     }
-    // A resumption or termination is how the state of a suspended chain shrinks.
-    if (!message.hasChildModeCommand()) {
-      StateSizeLimit.checkGrowth(decision);
+    StateSizeLimit.checkGrowth(decision);
+    return reply;
+  }
+
+  /** Writes the stop marker, and returns the reply. A stop that writes one has had an effect. */
+  private MessageReply completeStop(
+      WorkflowTransaction update, MessageReply reply, boolean hadOpenRun, boolean canTailWin) {
+    Decision decision = update.getDecision();
+    boolean requiresMarker;
+    if (hadOpenRun) {
+      requiresMarker = decision.hasRecords();
+    } else if (MessageReceiver.namesChain(message)) {
+      if (canTailWin) {
+        // The chain had closed before the tail, whose start a record would roll back.
+        decision.truncateRecords(0);
+      }
+      requiresMarker = decision.hasRecords() && isCancellationOfRun() && isReconciling(update);
+    } else {
+      requiresMarker =
+          isReconciling(update) && !update.hasInput(InputIds.forMessage(message.getId()));
     }
-    requiresRestoration =
-        TrimmedChildren.requiresRestoration(decision.getState(), message)
-            && update.hasInput(getDetachedChildrenId());
-    Confirmations confirmations = partition.getConfirmations();
-    if (reportsClose(reply)
-        && (confirmations.hasConfirmationQuorum(key.namespaceId())
-            || confirmations.hasMultiSiteSteps(key.namespaceId()))) {
-      update.getConfirmationWait().requireConfirmation();
+    if (!requiresMarker || decision.getContext().formatVersion() < FormatVersions.VERSION_4) {
+      return reply;
     }
-    var response = DeliverMessageResponse.newBuilder().setReply(reply);
-    if (reply.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
-      decision.claimVersion();
-      return response.setUnreplicatedId(decision.getState().getTipId());
+    decision.setControlOperation(true);
+    StopMarkers.recordStop(decision);
+    return MessageReply.getDefaultInstance();
+  }
+
+  /** Returns whether a stranded tail or a re-injected signal can still supply the target. */
+  private boolean canOutcomeChange(
+      WorkflowTransaction update, MessageReply failure, boolean canTailWin) {
+    Decision decision = update.getDecision();
+    if (message.getInitiatedEventId() == 0) {
+      return canTailWin;
     }
-    if (reply.getOutcome() == Outcome.OUTCOME_NOT_FOUND
-        && closedRun.isEmpty()
-        && (canReceiveTail(decision) || canDeliveryBeStranded(update))) {
-      return response.setTargetMayBeStranded(true);
+    if (decision.hasOpenRun() || failure.getOutcome() == Outcome.OUTCOME_CHILD_DELETED) {
+      return false;
     }
-    if (message.hasChildResultEvent() && decision.getState().hasTipId()) {
+    boolean isNamedChainClosed =
+        decision.hasRun()
+            && isConfirmed(decision.getState().getTipId())
+            && MessageReceiver.namesChain(message)
+            && MessageReceiver.isTarget(decision, message);
+    return update.mayHavePendingInputs() || (update.isWorkflowUnknown() && !isNamedChainClosed);
+  }
+
+  /** Keeps an earlier delivery in a stranded tail from taking effect. */
+  private void recordFailure(WorkflowTransaction update, boolean canTailWin) {
+    Decision decision = update.getDecision();
+    if (!decision.getState().hasTipId()) {
+      return;
+    }
+    if (message.hasChildResultEvent()) {
       MessageReceiver.recordUnawaitedResult(decision, message);
-      response.setUnreplicatedId(decision.getState().getTipId());
+    } else if (isReconciling(update) && (decision.hasOpenRun() || !canTailWin)) {
+      MessageReceiver.recordRefusedSignal(decision, message);
+      decision.claimVersion();
     }
-    return response;
   }
 
-  /** Returns whether {@code reply} tells a parent that its child has closed. */
-  private boolean reportsClose(MessageReply reply) {
-    return reply.hasChildResultEvent()
-        || reply.getOutcome() == Outcome.OUTCOME_CHILD_DELETED
-        || (message.getChildOnly() && reply.getOutcome() == Outcome.OUTCOME_NOT_FOUND);
+  private boolean isReconciling(WorkflowTransaction update) {
+    return partition.getLagWindows().hasOpenLagWindow(key.namespaceId())
+        || update.mayHavePendingInputs();
   }
 
-  /** Returns whether transitions of an earlier version can still extend the target's branch. */
-  private boolean canReceiveTail(Decision decision) {
-    return decision.getState().getTipId().getFailoverVersion() < decision.getFailoverVersion()
-        && partition.getLagWindows().hasOpenLagWindow(key.namespaceId());
-  }
-
-  /**
-   * Returns whether an earlier site can have delivered this signal, whose sender awaits the reply.
-   * The event has the failover version of its enqueueing, or 0 if an earlier release enqueued it.
-   */
-  private boolean canDeliveryBeStranded(WorkflowTransaction update) {
-    long version = message.getRequestEvent().getVersion();
-    return message.getRequestEvent().hasWorkflowExecutionSignaledEventAttributes()
-        && message.getInitiatedEventId() != 0
-        && version < request.getFailoverVersion()
-        && (update.mayHavePendingInputs()
-            || partition.getLagWindows().listAwaitedVersions(key.namespaceId()).stream()
-                .anyMatch(awaitedVersion -> version <= awaitedVersion));
+  private boolean isConfirmed(TransitionId id) {
+    return partition.getConfirmations().isConfirmed(key.namespaceId(), id);
   }
 
   /** Saves the sender a call and a transition if the namespace has one site. */
   private DeliverMessageResponse omitReplicatedId(DeliverMessageResponse.Builder response) {
     if (response.hasUnreplicatedId()) {
       response.setEffectId(response.getUnreplicatedId());
-      if (partition.getConfirmations().isConfirmed(key.namespaceId(), response.getEffectId())) {
+      if (isConfirmed(response.getEffectId())) {
         response.clearUnreplicatedId();
       }
     }

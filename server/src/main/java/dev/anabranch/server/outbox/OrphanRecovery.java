@@ -2,12 +2,11 @@ package dev.anabranch.server.outbox;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.child.OrphanInputs;
-import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -40,8 +39,7 @@ import java.util.function.BinaryOperator;
 
 /**
  * Applies {@link OrphanInputs} to the inputs of one terminated chain, in their order and in paced
- * pages. Each input gets a later record, so a repetition continues with the remaining ones. A chain
- * that had closed before the command keeps its inputs, unless it is replaced.
+ * pages. Each input gets a later record, so a repetition continues with the remaining ones.
  */
 final class OrphanRecovery {
   private static final int MAX_INDEX_BYTES = 16 << 20;
@@ -54,7 +52,6 @@ final class OrphanRecovery {
   private final WorkflowKey key;
   private final String startId;
   private final long failoverVersion;
-  private boolean requiresRecovery;
   private final Set<String> runIds = new HashSet<>();
 
   /** The transitions that can hold an input of the chain, and that no page has read. */
@@ -71,7 +68,6 @@ final class OrphanRecovery {
     this.partition = partition;
     this.key = key;
     this.startId = command.getChildMessageId();
-    this.requiresRecovery = command.getChildModeCommand().getIsReplaced();
     this.failoverVersion = failoverVersion;
   }
 
@@ -134,7 +130,7 @@ final class OrphanRecovery {
           }
           return false;
         });
-    if (!requiresRecovery || bounds.isEmpty()) {
+    if (bounds.isEmpty()) {
       return false;
     }
     TransitionId endId =
@@ -161,8 +157,7 @@ final class OrphanRecovery {
   }
 
   private void addRun(RunState run, Set<TransitionId> bounds) {
-    if (Suspensions.getStartId(run).equals(startId)) {
-      requiresRecovery |= RollbackTermination.ORPHAN.matchesEvent(run.getCloseEvent());
+    if (ChainOrigins.getStartId(run).equals(startId)) {
       runIds.add(run.getRunId());
       bounds.add(run.getFirstTransitionId());
       bounds.add(run.getLastEventTransitionId());

@@ -44,25 +44,20 @@ final class OutboxDispatcher implements GroupLeader {
   private final Partition partition;
   private final OutboxClient client;
   private final NodeRuntime runtime;
-  private final boolean confirmsMessages;
   private final Map<WorkflowKey, OutboxSender> senders = new HashMap<>();
   private final Multiset<String> senderNamespaceIds = HashMultiset.create();
 
   /** The namespaces with a scan in progress or scheduled, and whether another must follow it. */
   private final Map<String, Boolean> scans = new HashMap<>();
 
-  private OutboxDispatcher(
-      Partition partition, OutboxClient client, NodeRuntime runtime, boolean confirmsMessages) {
+  private OutboxDispatcher(Partition partition, OutboxClient client, NodeRuntime runtime) {
     this.partition = partition;
     this.client = client;
     this.runtime = runtime;
-    this.confirmsMessages = confirmsMessages;
   }
 
-  static OutboxDispatcher attachTo(
-      Partition partition, OutboxClient client, NodeRuntime runtime, boolean confirmsMessages) {
-    OutboxDispatcher dispatcher =
-        new OutboxDispatcher(partition, client, runtime, confirmsMessages);
+  static OutboxDispatcher attachTo(Partition partition, OutboxClient client, NodeRuntime runtime) {
+    OutboxDispatcher dispatcher = new OutboxDispatcher(partition, client, runtime);
     partition.addStateListener(dispatcher::handleStateChange);
     partition
         .getWriteLease()
@@ -100,26 +95,21 @@ final class OutboxDispatcher implements GroupLeader {
     }
     OutboxSender sender = senders.get(key);
     if (sender == null) {
-      if (!canAddSenders(key.namespaceId(), 1)) {
+      if (!canAddSenders(key.namespaceId(), 1, MAX_SENDER_COUNT)) {
         requestScan(key.namespaceId(), RESCAN_DELAY);
         return;
       }
       sender =
           new OutboxSender(
-              partition,
-              client,
-              runtime,
-              key,
-              confirmsMessages,
-              isComplete -> removeSender(key, isComplete));
+              partition, client, runtime, key, isComplete -> removeSender(key, isComplete));
       senders.put(key, sender);
       senderNamespaceIds.add(key.namespaceId());
     }
     sender.readMessages();
   }
 
-  private boolean canAddSenders(String namespaceId, int senderCount) {
-    return senders.size() + senderCount <= MAX_SENDER_COUNT
+  private boolean canAddSenders(String namespaceId, int senderCount, int maxSenderCount) {
+    return senders.size() + senderCount <= maxSenderCount
         || senderNamespaceIds.count(namespaceId) + senderCount <= RESERVED_SENDER_COUNT;
   }
 
@@ -146,7 +136,8 @@ final class OutboxDispatcher implements GroupLeader {
       scans.remove(namespaceId);
       return;
     }
-    if (!canAddSenders(namespaceId, SCAN_PAGE_SIZE)) {
+    // Deferred messages must leave senders for new ones.
+    if (!canAddSenders(namespaceId, SCAN_PAGE_SIZE, MAX_SENDER_COUNT * 3 / 4)) {
       partition
           .getSession()
           .getLoop()

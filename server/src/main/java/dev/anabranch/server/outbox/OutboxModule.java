@@ -13,15 +13,11 @@ public final class OutboxModule {
 
   /** Call it before the node starts. */
   public static void attachTo(
-      PartitionHost partitionHost,
-      NodeRuntime runtime,
-      Topology topology,
-      GroupRouter router,
-      boolean confirmsMessages) {
+      PartitionHost partitionHost, NodeRuntime runtime, Topology topology, GroupRouter router) {
     OutboxClient client = new OutboxClient(topology, router);
     LeaderEndpoint<OutboxDispatcher> endpoint =
         partitionHost.attachService(
-            partition -> OutboxDispatcher.attachTo(partition, client, runtime, confirmsMessages));
+            partition -> OutboxDispatcher.attachTo(partition, client, runtime));
     partitionHost
         .attachService(
             partition -> new PendingChildCheck(partition, client, partitionHost.getDirectory()))
@@ -29,7 +25,9 @@ public final class OutboxModule {
     endpoint.register(
         OutboxClient.DELIVER_MESSAGE,
         (dispatcher, request) ->
-            new MessageDelivery(dispatcher.getPartition(), request).deliverMessage());
+            request.getMessage().hasChildModeCommand()
+                ? new ChildModeDelivery(dispatcher.getPartition(), request).deliverCommand()
+                : new MessageDelivery(dispatcher.getPartition(), request).deliverMessage());
     endpoint.register(
         OutboxClient.AWAIT_REPLICATION,
         (dispatcher, request) ->

@@ -7,8 +7,8 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.message.Outbox;
-import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -36,11 +36,15 @@ import org.slf4j.event.Level;
  *
  * <ol>
  *   <li>A message leaves only after the sender's branch has committed at the current version (R4).
- *   <li>A message leaves only after that branch is confirmed (R9), unless it is about a child's
- *       mode.
+ *   <li>A message leaves only after that branch is confirmed (R9), unless it terminates an orphan.
  *   <li>Messages to one workflow ID are delivered in the order in which they were enqueued.
- *   <li>A message leaves the outbox only after its effect is confirmed.
+ *   <li>Its reply is recorded, and it leaves the outbox, only after its effect is confirmed.
  * </ol>
+ *
+ * <p>Without a confirmation quorum, neither the message nor its reply waits.
+ *
+ * <p>A message that can wait for long is deferred: it stays in the outbox without a sender, until
+ * the {@link OutboxDispatcher} scans for it.
  *
  * <p>The sender's progress is not stored. Its successor delivers every remaining message again,
  * which the targets ignore.
@@ -51,24 +55,18 @@ final class OutboxSender {
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
   static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
 
-  /**
-   * How long a workflow waits for the target of its signal or cancel to arrive from another site.
-   */
-  private static final Duration MAX_STRANDED_TARGET_WAIT = Duration.ofSeconds(60);
-
   private final Partition partition;
   private final OutboxClient client;
   private final NodeRuntime runtime;
   private final WorkflowKey key;
-  private final boolean confirmsMessages;
   private final Consumer<Boolean> stopListener;
   private final ChildResultLookup resultLookup;
 
   /** The messages that this sender has begun, by ID. */
   private final Map<String, WorkflowMessage> begunMessages = new HashMap<>();
 
-  /** Completes when the last message begun for a workflow ID has been delivered. */
-  private final Map<String, CompletableFuture<Void>> lastDeliveries = new HashMap<>();
+  /** By workflow ID: completes with whether the next message may follow the last one begun. */
+  private final Map<String, CompletableFuture<Boolean>> lastDeliveries = new HashMap<>();
 
   private long failoverVersion;
   private int operationCount;
@@ -78,7 +76,6 @@ final class OutboxSender {
   /**
    * Creates a sender, which starts with {@link #readMessages}.
    *
-   * @param confirmsMessages if false, only the messages of a close await the confirmation
    * @param stopListener is told, when the sender stops, whether it has confirmed all its messages
    */
   OutboxSender(
@@ -86,13 +83,11 @@ final class OutboxSender {
       OutboxClient client,
       NodeRuntime runtime,
       WorkflowKey key,
-      boolean confirmsMessages,
       Consumer<Boolean> stopListener) {
     this.partition = partition;
     this.client = client;
     this.runtime = runtime;
     this.key = key;
-    this.confirmsMessages = confirmsMessages;
     this.stopListener = stopListener;
     this.resultLookup = new ChildResultLookup(partition, key);
   }
@@ -132,20 +127,39 @@ final class OutboxSender {
     if (isStopped || message.equals(begunMessages.put(message.getId(), message))) {
       return;
     }
-    long startNanos = runtime.getClock().getMonotonicNanos();
     String targetId = message.getTarget().getWorkflowId();
+    // Only these messages can reach a chain that a later message starts.
+    boolean isOrdered = message.getChildMessageId().isEmpty();
+    CompletableFuture<Boolean> previous =
+        lastDeliveries.getOrDefault(targetId, completedFuture(true));
     CompletableFuture<DeliverMessageResponse> response =
-        lastDeliveries
-            .getOrDefault(targetId, completedFuture(null))
-            .thenCompose(_ -> awaitConfirmedSender(message, tipId))
-            .thenCompose(_ -> deliverMessage(message, startNanos));
-    CompletableFuture<Void> delivery = response.thenApply(_ -> null);
+        previous.thenCompose(
+            mayFollow ->
+                mayFollow || ChildModes.terminatesOrphan(message)
+                    ? deliverMessage(message, tipId)
+                    : completedFuture(MessageDelivery.DEFERRAL));
+    CompletableFuture<Boolean> delivery =
+        previous.thenCombine(
+            response,
+            (mayFollow, each) -> mayFollow && !(isOrdered && each.getTargetMayBeStranded()));
     lastDeliveries.put(targetId, delivery);
     trackOperation(
-        response
+        delivery
+            .thenRun(() -> lastDeliveries.remove(targetId, delivery))
+            .thenCompose(_ -> response)
             .thenCompose(each -> resultLookup.addMissingResult(message, each))
-            .thenCompose(each -> handleResponse(message, each))
-            .thenRun(() -> lastDeliveries.remove(targetId, delivery)));
+            .thenCompose(each -> handleResponse(message, each)));
+  }
+
+  private CompletableFuture<DeliverMessageResponse> deliverMessage(
+      WorkflowMessage message, TransitionId tipId) {
+    return awaitConfirmedSender(message, tipId)
+        .thenCompose(
+            _ ->
+                retryCall(
+                    message,
+                    () -> client.deliverMessage(key.namespaceId(), failoverVersion, message),
+                    RETRY_BACKOFF.minDelay()));
   }
 
   /**
@@ -154,107 +168,71 @@ final class OutboxSender {
    */
   private CompletableFuture<Void> awaitConfirmedSender(
       WorkflowMessage message, TransitionId tipId) {
-    if (!requiresConfirmation(message)) {
+    if (!requiresConfirmation() || ChildModes.terminatesOrphan(message)) {
       return completedFuture(null);
     }
-    Confirmations confirmations = partition.getConfirmations();
-    // Each attempt reads the namespace's settings again, so that their removal ends the wait.
+    // Each attempt reads the namespace again, so that the loss of its quorum ends the wait.
     return retryCall(
             message,
             () ->
-                requiresConfirmation(message)
-                    ? confirmations.awaitConfirmed(key.namespaceId(), tipId, CONFIRMATION_TIMEOUT)
+                requiresConfirmation()
+                    ? partition
+                        .getConfirmations()
+                        .awaitConfirmed(key.namespaceId(), tipId, CONFIRMATION_TIMEOUT)
                     : completedFuture(null),
             RETRY_BACKOFF.minDelay())
         .thenCompose(_ -> requireEnqueued(message));
   }
 
-  private boolean requiresConfirmation(WorkflowMessage message) {
+  private boolean requiresConfirmation() {
+    return requiresConfirmation(partition, key.namespaceId());
+  }
+
+  static boolean requiresConfirmation(Partition partition, String namespaceId) {
     Confirmations confirmations = partition.getConfirmations();
-    if (message.hasChildModeCommand() || message.hasChildModeReport()) {
-      return false;
-    }
-    boolean followsClose = !message.getChildMessageId().isEmpty();
-    return confirmations.hasMultiSiteSteps(key.namespaceId())
-        || ((confirmsMessages || followsClose)
-            && confirmations.hasConfirmationQuorum(key.namespaceId()));
-  }
-
-  private CompletableFuture<DeliverMessageResponse> deliverMessage(
-      WorkflowMessage message, long startNanos) {
-    return retryCall(
-            message,
-            () -> client.deliverMessage(key.namespaceId(), failoverVersion, message),
-            RETRY_BACKOFF.minDelay())
-        .thenCompose(
-            response -> {
-              long elapsedNanos = runtime.getClock().getMonotonicNanos() - startNanos;
-              if (!response.getTargetMayBeStranded()
-                  || elapsedNanos >= MAX_STRANDED_TARGET_WAIT.toNanos()) {
-                return completedFuture(response);
-              }
-              return awaitRedelivery(message)
-                  .thenCompose(
-                      isDue ->
-                          isDue ? deliverMessage(message, startNanos) : completedFuture(response));
-            });
-  }
-
-  /** Completes with whether this sender repeats a message whose target may be stranded. */
-  private CompletableFuture<Boolean> awaitRedelivery(WorkflowMessage message) {
-    if (message.hasChildModeCommand()) {
-      // The target's leader has already waited for the child.
-      return partition
-          .readWorkflow(key)
-          .thenApply(snapshot -> snapshot.state().getOutboxList().contains(message));
-    }
-    return message.getInitiatedEventId() == 0
-        ? completedFuture(false)
-        : awaitDelay(RETRY_BACKOFF.maxDelay()).thenApply(_ -> true);
+    return confirmations.hasConfirmationQuorum(namespaceId)
+        || confirmations.hasMultiSiteSteps(namespaceId);
   }
 
   private CompletableFuture<Void> handleResponse(
       WorkflowMessage message, DeliverMessageResponse response) {
-    if (response.getTargetMayBeStranded() && message.getInitiatedEventId() == 0) {
-      // No workflow waits for a reply, so the message stays until the lag window has closed.
-      isComplete = false;
-      begunMessages.remove(message.getId(), message);
-      return completedFuture(null);
+    if (response.getTargetMayBeStranded()) {
+      return deferMessage(message);
     }
     if (!response.hasUnreplicatedId()) {
       return confirmMessage(message, response);
     }
-    // Each attempt decides again, so that the detachment of the only standby releases the reply.
-
     return retryCall(
-            message,
-            () ->
-                recordUnconfirmedReply(message, response.getReply())
-                    .thenCompose(
-                        _ ->
-                            client.awaitReplication(
-                                key.namespaceId(), message, response.getUnreplicatedId())),
-            RETRY_BACKOFF.minDelay())
-        .thenCompose(_ -> confirmMessage(message, response));
+            message, () -> awaitConfirmedEffect(message, response), RETRY_BACKOFF.minDelay())
+        .thenCompose(
+            isFinal -> isFinal ? confirmMessage(message, response) : deferMessage(message));
   }
 
-  /**
-   * A message whose effect rolls back is delivered again. A cancellation without a run ID, or a
-   * child start that terminates the open run, can then end a later chain, so its sender must not
-   * have been told that it is done. The cancellation of a child reaches no other chain, and the Go
-   * SDK needs its reply before the child's result.
-   */
-  private CompletableFuture<Void> recordUnconfirmedReply(
-      WorkflowMessage message, MessageReply reply) {
-    boolean cancelsAnyChain =
-        message.getRequestEvent().hasWorkflowExecutionCancelRequestedEventAttributes()
-            && message.getTarget().getRunId().isEmpty()
-            && !message.getChildOnly();
-    boolean endsAnyChain =
-        cancelsAnyChain || StartHandler.terminatesOpenRun(message.getChildStart().getRequest());
-    return message.getInitiatedEventId() == 0 || (endsAnyChain && requiresConfirmation(message))
-        ? completedFuture(null)
-        : updateSender(decision -> Outbox.recordReply(decision, message, reply));
+  /** Completes with whether {@code message} may leave the outbox. */
+  private CompletableFuture<Boolean> awaitConfirmedEffect(
+      WorkflowMessage message, DeliverMessageResponse response) {
+    Supplier<CompletableFuture<Boolean>> confirmation =
+        () ->
+            client
+                .awaitReplication(key.namespaceId(), message, response.getUnreplicatedId())
+                .thenApply(_ -> true);
+    if (requiresConfirmation()) {
+      return confirmation.get();
+    }
+    MessageReply reply = response.getReply();
+    if (message.getInitiatedEventId() != 0
+        && reply.getOutcome() != MessageReply.Outcome.OUTCOME_ACCEPTED) {
+      // A repetition must not contradict the recorded failure.
+      return completedFuture(true);
+    }
+    return updateSender(decision -> Outbox.recordReply(decision, message, reply))
+        .thenCompose(_ -> confirmation.get().exceptionally(_ -> false));
+  }
+
+  private CompletableFuture<Void> deferMessage(WorkflowMessage message) {
+    isComplete = false;
+    begunMessages.remove(message.getId(), message);
+    return completedFuture(null);
   }
 
   private CompletableFuture<Void> confirmMessage(

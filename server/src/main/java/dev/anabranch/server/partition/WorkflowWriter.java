@@ -1,7 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.engine.child.TrimmedChildren;
+import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.InputIds;
@@ -265,7 +265,7 @@ public final class WorkflowWriter {
   }
 
   private void writeDetachedChildren(WorkflowEntry entry, Transition transition) {
-    for (var group : TrimmedChildren.groupChildren(transition).entrySet()) {
+    for (var group : DetachedChildren.groupChildren(transition).entrySet()) {
       InputOccurrence occurrence =
           InputOccurrence.newBuilder()
               .setTransitionId(transition.getId())

@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.protocol.retention.SettlementStatus;
 import dev.anabranch.protocol.retention.SettlementStatusRequest;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -14,6 +16,7 @@ import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WriteLease;
 import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -31,7 +34,7 @@ final class SettlementReporter {
     this.settlements = settlements;
   }
 
-  /** Indexes the workflows whose outbox has a message that can suspend or terminate a child. */
+  /** Indexes the workflows whose outbox has the termination of an orphan. */
   void handleStateChange(StateChange change, KeyValueWriter writer) {
     boolean hadMessage = hasStopMessage(change.before());
     boolean hasMessage = hasStopMessage(change.after());
@@ -76,12 +79,32 @@ final class SettlementReporter {
 
   private static boolean hasStopMessage(WorkflowState state) {
     return state.getOutboxCount() > 0
-        && state.getOutboxList().stream().anyMatch(ChildModes::canStopChain);
+        && state.getOutboxList().stream().anyMatch(ChildModes::terminatesOrphan);
   }
 
   private static boolean hasPendingWork(KeyValueReader reader, String namespaceId) {
-    return hasRows(reader, PartitionTable.RECONCILIATION, namespaceId)
+    return hasUnreconciledWorkflow(reader, namespaceId)
         || hasRows(reader, PartitionTable.STOP_MESSAGE, namespaceId);
+  }
+
+  /**
+   * A quarantine has no end that the namespace could await. Such a workflow needs the tombstone of
+   * another only to repeat a message.
+   */
+  private static boolean hasUnreconciledWorkflow(KeyValueReader reader, String namespaceId) {
+    KeyBuilder prefix = PartitionTable.RECONCILIATION.startKey().addString(namespaceId);
+    boolean[] isFound = {false};
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (key, value) -> {
+          isFound[0] =
+              StoredRows.parseRow(DirtyFlag.parser(), value).getQuarantineReason().isEmpty()
+                  || reader.get(PartitionTable.OUTBOX.startKey(WorkflowKey.parseKey(key)).build())
+                      != null;
+          return !isFound[0];
+        });
+    return isFound[0];
   }
 
   private static boolean hasRows(KeyValueReader reader, PartitionTable table, String namespaceId) {

@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.child.Orphans;
+import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.job.ScheduledAction;
@@ -108,7 +109,11 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
    */
   private static void recordInitiation(
       Decision decision, ScheduleEditor schedule, ScheduledAction.Builder action) {
-    String requestId = schedule.getStartRequestId(action.build());
+    String derivedId = schedule.getStartRequestId(action.build());
+    String requestId = MessageIds.getUnusedId(decision.getState(), derivedId);
+    if (!requestId.equals(derivedId)) {
+      action.setRequestId(requestId);
+    }
     HistoryEvent.Builder event =
         decision.createEvent(EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED);
     event

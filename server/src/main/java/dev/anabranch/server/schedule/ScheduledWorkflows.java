@@ -6,7 +6,7 @@ import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWO
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
@@ -198,7 +198,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
               // Release 0.1.0 did not store the running action.
               boolean isStartedByAction =
                   action.equals(ScheduledAction.getDefaultInstance())
-                      ? ChildModes.namesSchedule(run.getSearchAttributes())
+                      ? ChainOrigins.namesSchedule(run.getSearchAttributes())
                       : response
                           .getWorkflowExtendedInfo()
                           .containsRequestIdInfos(schedule.getStartRequestId(action));

@@ -61,7 +61,6 @@ final class TaskStarter {
   private final WorkerCachePolicy cachePolicy;
   private final MultiSiteDispatcher multiSiteDispatcher;
   private final DispatchBarrier barrier;
-  private final AncestorGate ancestorGate;
   private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
   TaskStarter(
@@ -70,19 +69,13 @@ final class TaskStarter {
       QueryRegistry queries,
       WorkerCachePolicy cachePolicy,
       DispatchBarrier barrier,
-      MultiSiteDispatcher multiSiteDispatcher,
-      AncestorGate ancestorGate) {
+      MultiSiteDispatcher multiSiteDispatcher) {
     this.partition = partition;
     this.matcher = matcher;
     this.queries = queries;
     this.cachePolicy = cachePolicy;
     this.barrier = barrier;
     this.multiSiteDispatcher = multiSiteDispatcher;
-    this.ancestorGate = ancestorGate;
-  }
-
-  AncestorGate getAncestorGate() {
-    return ancestorGate;
   }
 
   WorkerCachePolicy getCachePolicy() {
@@ -99,8 +92,7 @@ final class TaskStarter {
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
       if (multiSiteDispatcher.mustWait(update, task)
-          || DispatchBarrier.findAwaitedId(update, task) != null
-          || ancestorGate.mustWait(update.getDecision())) {
+          || DispatchBarrier.findAwaitedId(update, task) != null) {
         continue;
       }
       QueueKey queue = selectQueue(update, task);
@@ -139,9 +131,6 @@ final class TaskStarter {
   List<CompletableFuture<StartedTask>> startTasks(
       WorkflowTransaction update, List<Poller> pollers) {
     update.salvageSteps();
-    if (ancestorGate.mustWait(update.getDecision())) {
-      return List.of();
-    }
     List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
     List<DispatchableTask> tasks = listTasks(update);
     // These tasks travel in the call's reply, which must not wait for a second site.
@@ -180,25 +169,7 @@ final class TaskStarter {
       multiSiteDispatcher.deferTask(QueueKey.fromProto(queue), hint);
       return completedFuture(StartedTasks.NONE);
     }
-    if (task != null && ancestorGate.mustWait(update.getDecision())) {
-      return update.getCommit().thenCompose(snapshot -> startWithPermit(snapshot, hint, poller));
-    }
     return task == null ? completedFuture(StartedTasks.NONE) : startTask(update, task, poller);
-  }
-
-  private CompletableFuture<StartedTask> startWithPermit(
-      WorkflowSnapshot snapshot, TaskHint hint, Poller poller) {
-    return ancestorGate
-        .requestPermit(snapshot.key(), snapshot.state().getRun())
-        .thenCompose(
-            isPermitted -> {
-              if (!isPermitted) {
-                ancestorGate.deferTask(QueueKey.fromProto(poller.getQueue()), hint);
-                return completedFuture(StartedTasks.NONE);
-              }
-              return partition.updateWorkflowAndAwait(
-                  snapshot.key(), update -> startHintedTask(update, hint, poller));
-            });
   }
 
   /**

@@ -54,29 +54,15 @@ public final class WorkflowEndpoint {
     runtime
         .getMeterRegistry()
         .gauge("anabranch.multisite.waiting.partitions", waitingPartitionCount);
-    var gateServices =
-        new AncestorGate.NodeServices(topology, groupRouter, directory, runtime.getClock());
     endpoint =
         partitionHost.attachService(
             partition ->
                 WorkflowLeader.attachTo(
-                    partition,
-                    matcher,
-                    cachePolicy,
-                    directory,
-                    runtime,
-                    waitingPartitionCount,
-                    gateServices));
+                    partition, matcher, cachePolicy, directory, runtime, waitingPartitionCount));
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);
     endpoint.register(BranchVerifier.VERIFY_BRANCH, BranchVerifier::verifyBranch);
-    endpoint.register(
-        ChildCheck.METHOD,
-        (leader, request) -> new ChildCheck(leader.partition(), request).checkChild());
-    endpoint.register(
-        StrandedStartCheck.METHOD,
-        (leader, request) -> StrandedStartCheck.checkStart(leader.partition(), request));
     ExecutionHandlers.registerHandlers(this);
     WorkflowTaskHandlers.registerHandlers(this);
     ActivityHandlers.registerHandlers(this);
@@ -84,13 +70,6 @@ public final class WorkflowEndpoint {
     register(
         WorkflowMethods.COMPLETE_QUERY,
         (call, request) -> call.getQueries().completeQueryTask(call, request));
-  }
-
-  /** Serves the checks of the workflows that a schedule started under format version 1. */
-  public void registerScheduleCheck(ChildModeReader reader) {
-    endpoint.register(
-        ChildCheck.SCHEDULE_METHOD,
-        (leader, request) -> new ChildCheck(leader.partition(), request).checkChild(reader));
   }
 
   /** Serves {@code method}. The handler runs on the partition's loop. Call it before the start. */

@@ -25,8 +25,7 @@ record WorkflowLeader(
       WorkerCachePolicy cachePolicy,
       NamespaceDirectory directory,
       NodeRuntime runtime,
-      AtomicInteger waitingPartitionCount,
-      AncestorGate.NodeServices gateServices) {
+      AtomicInteger waitingPartitionCount) {
     TaskBacklog backlog =
         new TaskBacklog(
             matcher,
@@ -44,8 +43,7 @@ record WorkflowLeader(
             queries,
             cachePolicy,
             new DispatchBarrier(partition, backlog),
-            dispatcher,
-            new AncestorGate(partition, backlog, gateServices));
+            dispatcher);
     partition.addStateListener(backlog);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
     RefusalTable refusals = new RefusalTable(partition.getSession(), runtime.getClock());

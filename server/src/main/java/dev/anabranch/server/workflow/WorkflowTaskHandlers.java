@@ -132,13 +132,8 @@ final class WorkflowTaskHandlers {
       }
     }
     boolean isSameRun = update.getDecision().getRun().getRunId().equals(token.getRunId());
-    // A forced task continues a local activity, which a refusal would repeat.
-    boolean mustWait =
-        !request.getForceCreateNewWorkflowTask()
-            && call.getTaskStarter().getAncestorGate().mustWait(update.getDecision());
     if (!keepsRun
         || !isSameRun
-        || mustWait
         || !request.getReturnNewWorkflowTask()
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());
@@ -156,7 +151,7 @@ final class WorkflowTaskHandlers {
       LeaderCall call, Decision decision, long scheduledEventId, String versionId) {
     RunState run = decision.getRun();
     PendingActivity activity = Activities.findActivity(run, scheduledEventId);
-    if (activity == null || call.getTaskStarter().getAncestorGate().mustWait(decision)) {
+    if (activity == null) {
       return false;
     }
     String queueName = activity.getAttributes().getTaskQueue().getName();

@@ -30,7 +30,6 @@ resources:
 reconciliation:
   pacing: true
   rebuild-from-checkpoints: true
-  confirm-messages: true
   tombstone-retention: 24h
 security:
   api-keys: []

@@ -49,13 +49,6 @@ final class DeploymentGenerator {
     return options.withConfigValue(TRUST_DISKS_KEY, Math.floorMod(options.seed(), 8) >= 6);
   }
 
-  /**
-   * Turns {@code reconciliation.confirm-messages} off for a third of the seeds, which get orphans.
-   */
-  static ScenarioOptions withMessageConfirmationOfSeed(ScenarioOptions options) {
-    return options.seed() % 3 == 0 ? options.withUnconfirmedMessages() : options;
-  }
-
   static boolean trustsRestartedDisks(ScenarioOptions options) {
     return Boolean.TRUE.equals(options.configValues().get(TRUST_DISKS_KEY));
   }

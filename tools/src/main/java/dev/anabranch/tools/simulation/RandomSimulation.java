@@ -93,7 +93,6 @@ public final class RandomSimulation {
     ScenarioOptions options =
         DeploymentGenerator.withDiskTrustOfSeed(
             DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed()));
-    options = DeploymentGenerator.withMessageConfirmationOfSeed(options);
     reclaimsTombstones =
         allowsShortTombstoneRetention && DeploymentGenerator.hasShortTombstoneRetention(options);
     if (!allowsShortTombstoneRetention) {
@@ -115,7 +114,7 @@ public final class RandomSimulation {
       new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
     }
     if (options.seed() % 4 >= 2) {
-      new RelatedWorkflowLoad(scenario, workloads.getFirst(), !options.confirmsMessages()).start();
+      new RelatedWorkflowLoad(scenario, workloads.getFirst(), options.seed() % 3 == 0).start();
     }
     if (reclaimsTombstones) {
       faults.disableLargeClockShifts();

@@ -30,12 +30,9 @@ final class RelatedWorkflowLoad {
   /** Independent of the scheduler's generator, so that a seed keeps its other draws. */
   private final SplittableRandom random;
 
-  /**
-   * With {@code hasOrphans}, many children outlast a failover, so that they are open when they are
-   * suspended.
-   */
-  RelatedWorkflowLoad(Scenario scenario, Workload workload, boolean hasOrphans) {
-    this.maxChildSleepMillis = hasOrphans ? 40_000 : 4_000;
+  /** With {@code hasLongChildren}, many children outlast a failover. */
+  RelatedWorkflowLoad(Scenario scenario, Workload workload, boolean hasLongChildren) {
+    this.maxChildSleepMillis = hasLongChildren ? 40_000 : 4_000;
     this.scenario = scenario;
     this.workload = workload;
     this.requests = scenario.getRequests();

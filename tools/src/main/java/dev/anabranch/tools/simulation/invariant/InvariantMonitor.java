@@ -149,11 +149,6 @@ public final class InvariantMonitor implements WorkerListener {
   /** Stops checking R9, from which a declaration and a restore of all sites are exempt. */
   public void expectLossOfConfirmedHistory() {
     invariants.removeIf(ConfirmedHistoryInvariant.class::isInstance);
-    expectUnconfirmedMessages();
-  }
-
-  /** Stops checking that a losing branch affects no other workflow. */
-  public void expectUnconfirmedMessages() {
     invariants.removeIf(ConfirmedMessageInvariant.class::isInstance);
   }
 

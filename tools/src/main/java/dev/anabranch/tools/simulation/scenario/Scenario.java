@@ -67,9 +67,6 @@ public final class Scenario {
     this.environment = environment;
     this.monitor = new InvariantMonitor(environment.getScheduler(), options.sites());
     environment.getNetwork().addFrameListener(monitor::observeFrame);
-    if (!options.confirmsMessages()) {
-      monitor.expectUnconfirmedMessages();
-    }
     for (String name : options.sites()) {
       sites.put(
           name, new SimulatedSite(name, options, environment, monitor, getContext(NAMESPACE)));

@@ -47,8 +47,6 @@ public record ScenarioOptions(
           ImmutableSortedMap.of(),
           SettingsUpdate.newBuilder().setAutomaticFailover(false).build());
 
-  private static final String CONFIRM_MESSAGES_KEY = "reconciliation.confirm-messages";
-
   public ScenarioOptions withSeed(long seed) {
     return new ScenarioOptions(
         seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, settings);
@@ -91,15 +89,6 @@ public record ScenarioOptions(
     SettingsUpdate merged = settings.toBuilder().mergeFrom(update.build()).build();
     return new ScenarioOptions(
         seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, merged);
-  }
-
-  /** Lets a branch that can still lose start children and send signals, as release 0.2.0 does. */
-  public ScenarioOptions withUnconfirmedMessages() {
-    return withConfigValue(CONFIRM_MESSAGES_KEY, false);
-  }
-
-  public boolean confirmsMessages() {
-    return !Boolean.FALSE.equals(configValues.get(CONFIRM_MESSAGES_KEY));
   }
 
   public ScenarioOptions withAutomaticFailover(boolean isEnabled) {

@@ -7,12 +7,10 @@ import static dev.anabranch.tools.simulation.scenario.ManualTasks.createChildSta
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.createCompletion;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.createContinueAsNew;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.startWorkflow;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -21,14 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Children with the parent-close policy {@code ABANDON}. Each type has its own task queue. */
 final class AbandonedChildScenarioTest {
   private static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
 
-  private final Scenario scenario = Scenario.start(SMALL.withUnconfirmedMessages());
+  private final Scenario scenario = Scenario.start(SMALL);
   private final ScenarioClient east = scenario.getSite("east").getClient();
   private final ScenarioClient west = scenario.getSite("west").getClient();
   private final RequestFactory requests = scenario.getRequests();
@@ -39,23 +35,16 @@ final class AbandonedChildScenarioTest {
     scenario.awaitReplication();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commandsReachEveryChildOfTheEarlierRunsOfAnOrphan(boolean isAdopted) {
+  @Test
+  void terminationReachesEveryChildOfTheEarlierRunsOfAnOrphan() {
     int stopCount = 300;
-    NetworkFault hold = scenario.getSite("east").holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "west");
     startDescendants(east, stopCount);
     scenario.runFor(DELIVERY_DELAY);
-    west.failOverByForce();
-    west.signalWorkflow("shipment", "rival");
-    if (!isAdopted) {
-      west.terminateWorkflow("shipment");
-    }
 
-    hold.heal();
-    scenario.runFor(DELIVERY_DELAY.multipliedBy(3));
+    DeclaredLoss.rollBackWorkflow(scenario, "west", "shipment");
 
-    assertDescendantsEnd(scenario, west, stopCount, isAdopted);
+    assertDescendantsAreTerminated(scenario, west, stopCount);
   }
 
   @Test
@@ -98,22 +87,12 @@ final class AbandonedChildScenarioTest {
     completeTask(client, "Leg", commands);
   }
 
-  /** The grandchildren wait for the adoption if {@code isAdopted}, or else are terminated. */
-  static void assertDescendantsEnd(
-      Scenario scenario, ScenarioClient client, int stopCount, boolean isAdopted) {
-    if (isAdopted) {
-      assertNoTask(scenario, client, "Stop");
-      completeTask(client, "Shipment", List.of(createChildStart("leg", "Leg")));
-      for (int index = 0; index < stopCount; index++) {
-        completeTask(client, "Stop", List.of(createCompletion()));
-      }
-    }
+  static void assertDescendantsAreTerminated(
+      Scenario scenario, ScenarioClient client, int stopCount) {
+    assertNoTask(scenario, client, "Stop");
     for (int index = 0; index < stopCount; index++) {
       assertThat(client.describeRun("stop-" + index, "").getWorkflowExecutionInfo().getStatus())
-          .isEqualTo(
-              isAdopted
-                  ? WORKFLOW_EXECUTION_STATUS_COMPLETED
-                  : WORKFLOW_EXECUTION_STATUS_TERMINATED);
+          .isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
     }
   }
 }

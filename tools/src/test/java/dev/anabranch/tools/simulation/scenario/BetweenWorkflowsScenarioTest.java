@@ -1,23 +1,20 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_STARTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,8 +32,7 @@ class BetweenWorkflowsScenarioTest {
   private static final Step AWAIT_ARRIVAL = new Step.AwaitSignal("arrived");
 
   private final Scenario scenario =
-      Scenario.start(
-          ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT).withUnconfirmedMessages());
+      Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
   private final ScenarioClient east = scenario.getSite("east").getClient();
   private final ScenarioClient west = scenario.getSite("west").getClient();
   private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
@@ -58,28 +54,32 @@ class BetweenWorkflowsScenarioTest {
     scenario.getSite("west").startWorker();
   }
 
-  @Test
-  void reissuedStartAdoptsAChildWhoseInitiationIsStranded() {
-    startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
-    NetworkFault hold = leaders.holdReplicationOf(parentId);
-    String childRunId = startChild();
-    failOver();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void parentWhoseInitiationIsStrandedStartsOneChild(boolean isTailFirst) {
+    startParent(new Step.RunChild(List.of(Step.runActivity())));
+    NetworkFault hold = strandNextCommand();
+    assertThat(hasTree(childId)).isFalse();
 
-    west.signalWorkflow(parentId, "departed");
-    west.awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
-    west.signalWorkflow(childId, "arrived");
-    west.awaitResult(parentId);
+    west.signalWorkflow(parentId, isTailFirst ? "rival" : "departed");
+    scenario.runFor(Duration.ofSeconds(5));
     hold.heal();
+    west.awaitResult(parentId);
     scenario.finish();
-    assertThat(getRunId(childId)).isEqualTo(childRunId);
+
     assertThat(countEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)).isOne();
+    assertThat(
+            scenario.getLedger().getTree(childId).getTransitions().stream()
+                .flatMap(each -> each.getRecords().stream()))
+        .filteredOn(TransitionRecord::hasRunStarted)
+        .hasSize(1);
   }
 
   @Test
   void childWhoseStartIsStrandedIsCreatedAgainOnce() {
     startParent(new Step.RunChild(List.of(new Step.Sleep(Duration.ofSeconds(20)))));
     NetworkFault hold = leaders.holdReplicationOf(childId);
-    String childRunId = startChild();
+    String childRunId = startUnconfirmedChild();
     failOver();
 
     west.awaitResult(parentId);
@@ -92,8 +92,8 @@ class BetweenWorkflowsScenarioTest {
   @Test
   void supersededChildIsNotHiddenByALostRunWithItsRunId() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL, new Step.ContinueAsNew())));
-    NetworkFault hold = scenario.getSite("east").holdReplication();
-    String childRunId = startChild();
+    NetworkFault hold = leaders.holdReplicationOf(childId);
+    String childRunId = startUnconfirmedChild();
     failOver();
     west.signalWorkflow(parentId, "departed");
     west.awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
@@ -125,95 +125,51 @@ class BetweenWorkflowsScenarioTest {
   }
 
   @Test
-  void resultWaitsForAParentWhoseInitiationArrivesLate() {
-    startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
-    NetworkFault hold = leaders.holdReplicationOf(parentId);
-    startChild();
-    failOver();
-    west.signalWorkflow(childId, "arrived");
-    west.awaitResult(childId);
-    scenario.runFor(Duration.ofSeconds(90));
+  void childStartsWhenItsStrandedInitiationWins() {
+    startParent(new Step.RunChild(List.of()));
+    NetworkFault hold = strandNextCommand();
 
+    scenario.runFor(Duration.ofSeconds(90));
     hold.heal();
     west.awaitResult(parentId);
     scenario.finish();
+
     assertThat(countEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)).isOne();
   }
 
   @Test
-  void childOfALosingBranchIsTerminatedWhenItsParentCloses() {
+  void losingBranchStartsNoChild() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
-    NetworkFault hold = leaders.holdReplicationOf(parentId);
-    startChild();
-    failOver();
+    NetworkFault hold = strandNextCommand();
+
     west.terminateWorkflow(parentId);
-
     hold.heal();
-    west.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     scenario.finish();
-    assertThat(countEvents(parentId, EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED)).isZero();
-  }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void descendantsOfALosingBranchDispatchNothingUntilTheyAreAdopted(boolean areStranded) {
-    int stepCount = 60;
-    List<Step> steps = Collections.nCopies(stepCount, Step.runActivity(Duration.ofMillis(500)));
-    Step parentDelay = new Step.Sleep(Duration.ofSeconds(50));
-    startParent(parentDelay, new Step.RunChild(List.of(new Step.RunChild(steps))));
-    childId = parentId + "/2";
-    String grandchildId = childId + "/0";
-    NetworkFault hold =
-        areStranded
-            ? scenario.getSite("east").holdReplication()
-            : leaders.holdReplicationOf(parentId);
-    startChild();
-    failOver();
-    west.signalWorkflow(parentId, "rival");
-    hold.heal();
-    scenario.runFor(Duration.ofSeconds(5));
-
-    long startedCount = countEvents(grandchildId, EVENT_TYPE_ACTIVITY_TASK_STARTED);
-    scenario.runFor(Duration.ofSeconds(40));
-    assertThat(countEvents(grandchildId, EVENT_TYPE_ACTIVITY_TASK_STARTED))
-        .isEqualTo(startedCount)
-        .isLessThan(stepCount);
-
-    // The re-injected signal makes the parent start the same child after its delay.
-
-    west.awaitResult(parentId);
-    scenario.finish();
-    assertThat(countEvents(grandchildId, EVENT_TYPE_ACTIVITY_TASK_COMPLETED)).isEqualTo(stepCount);
+    assertThat(hasTree(childId)).isFalse();
   }
 
   @Test
-  void parentClosePolicyWaitsUntilTheCloseIsOnTheWinningBranch() {
+  void parentClosePolicyIsAppliedAgainWithoutTheTailThatHasItsEffect() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
     startChild();
     scenario.awaitReplication();
-    NetworkFault hold = leaders.holdReplicationOf(parentId);
+    leaders.holdReplicationOf(childId);
     east.terminateWorkflow(parentId);
-    failOver();
-    west.signalWorkflow(parentId, "rival");
-    scenario.runFor(Duration.ofSeconds(10));
-    assertThat(countEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).isZero();
+    east.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
 
-    hold.heal();
+    failOver();
     west.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     scenario.finish();
 
-    assertThat(countEvents(parentId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).isOne();
-    assertThat(countEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED)).isZero();
+    assertThat(countEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).isOne();
   }
 
   @Test
   void signalIsDeliveredOnceWhenItsSenderRollsBackAndSendsItAgain() {
     east.startWorkflow(childId, AWAIT_ARRIVAL);
     startParent(new Step.SendSignal(childId, "scanned"));
-    NetworkFault hold = leaders.holdReplicationOf(parentId);
-    east.signalWorkflow(parentId, "departed");
-    east.awaitResult(parentId);
-    failOver();
+    NetworkFault hold = strandNextCommand();
 
     west.signalWorkflow(parentId, "departed");
     west.awaitResult(parentId);
@@ -229,12 +185,28 @@ class BetweenWorkflowsScenarioTest {
     east.startWorkflow(childId, AWAIT_ARRIVAL);
     failOver();
     west.signalWorkflow(parentId, "departed");
-    scenario.runFor(Duration.ofSeconds(20));
+    scenario.runFor(Duration.ofMinutes(5));
 
     hold.heal();
     west.awaitResult(parentId);
     assertThat(countEvents(parentId, EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED)).isOne();
     west.awaitResult(childId);
+    scenario.finish();
+  }
+
+  @Test
+  void parentClosePolicyWaitsUntilTheStartOfTheChildIsConfirmed() {
+    startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
+    NetworkFault hold = leaders.holdReplicationOf(childId);
+    startUnconfirmedChild();
+
+    east.terminateWorkflow(parentId);
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(east.getHistory(childId, ""))
+        .noneMatch(HistoryEvent::hasWorkflowExecutionTerminatedEventAttributes);
+
+    hold.heal();
+    east.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     scenario.finish();
   }
 
@@ -245,10 +217,31 @@ class BetweenWorkflowsScenarioTest {
     scenario.awaitReplication();
   }
 
-  private String startChild() {
+  private void startChild() {
     east.signalWorkflow(parentId, "departed");
     east.awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
+  }
+
+  /** The parent does not learn of the start. */
+  private String startUnconfirmedChild() {
+    east.signalWorkflow(parentId, "departed");
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(east.getHistory(parentId, ""))
+        .noneMatch(HistoryEvent::hasChildWorkflowExecutionStartedEventAttributes);
     return east.describeRun(childId, "").getWorkflowExecutionInfo().getExecution().getRunId();
+  }
+
+  private NetworkFault strandNextCommand() {
+    NetworkFault hold = leaders.holdReplicationOf(parentId);
+    east.signalWorkflow(parentId, "departed");
+    east.awaitEvents(parentId, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
+    failOver();
+    return hold;
+  }
+
+  private boolean hasTree(String workflowId) {
+    return scenario.getLedger().getTrees().stream()
+        .anyMatch(tree -> tree.getWorkflowId().equals(workflowId));
   }
 
   private void failOver() {

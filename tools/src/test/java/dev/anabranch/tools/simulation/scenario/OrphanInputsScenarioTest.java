@@ -10,18 +10,14 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients have sent to an orphan reaches its replacement, or is reported. */
 final class OrphanInputsScenarioTest {
@@ -29,20 +25,16 @@ final class OrphanInputsScenarioTest {
   private static final String CHILD_ID = "leg";
 
   private final Scenario scenario =
-      Scenario.start(
-          ScenarioOptions.DEFAULT
-              .withNodesPerSite(1)
-              .withPartitionCount(1)
-              .withUnconfirmedMessages());
+      Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
   private final ScenarioClient east = scenario.getSite("east").getClient();
   private final ScenarioClient west = scenario.getSite("west").getClient();
   private final List<String> signalIds = new ArrayList<>();
 
   @BeforeEach
-  void signalOrphanAtBothSites() {
+  void signalOrphan() {
     ManualTasks.startWorkflow(scenario, PARENT_ID, "parent");
     scenario.awaitReplication();
-    NetworkFault hold = scenario.getSite("east").holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "west");
     ManualTasks.completeTask(
         east, "parent", List.of(ManualTasks.createChildStart(CHILD_ID, "orphan")));
     east.awaitEvents(CHILD_ID, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED, 1);
@@ -50,18 +42,14 @@ final class OrphanInputsScenarioTest {
     ManualTasks.completeTask(east, "orphan", List.of(ManualTasks.createContinueAsNew()));
     // More than one page of the recovery.
     IntStream.range(0, 150).forEach(_ -> signalChild(east));
-    west.failOverByForce();
-    west.signalWorkflow(PARENT_ID, "rival");
-    hold.heal();
-    scenario.runFor(Duration.ofSeconds(15));
-    signalChild(west);
-    west.call(
+    east.call(
         WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
         scenario.getRequests().createCancel(CHILD_ID));
   }
 
   @Test
   void replacementGetsTheSignalsInOrder() {
+    DeclaredLoss.rollBackWorkflow(scenario, "west", PARENT_ID);
     ManualTasks.completeTask(
         west, "parent", List.of(ManualTasks.createChildStart(CHILD_ID, "replacement")));
     west.awaitEvents(PARENT_ID, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
@@ -75,31 +63,24 @@ final class OrphanInputsScenarioTest {
     assertThat(listUndeliveredInputs().getDroppedInputsList()).hasSize(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void closedOrphanKeepsItsSignalsUnlessItIsReplaced(boolean isReplaced) {
-    west.terminateWorkflow(CHILD_ID);
+  @Test
+  void replacementOfAClosedOrphanGetsItsSignals() {
+    east.terminateWorkflow(CHILD_ID);
+    DeclaredLoss.rollBackWorkflow(scenario, "west", PARENT_ID);
+
     ManualTasks.completeTask(
-        west,
-        "parent",
-        List.of(
-            isReplaced
-                ? ManualTasks.createChildStart(CHILD_ID, "replacement")
-                : ManualTasks.createContinueAsNew()));
-    scenario.runFor(Duration.ofSeconds(5));
+        west, "parent", List.of(ManualTasks.createChildStart(CHILD_ID, "orphan")));
+    west.awaitEvents(PARENT_ID, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
 
     assertThat(listUndeliveredInputs().getSignalsList()).isEmpty();
-    assertThat(west.describeRun(CHILD_ID, "").getWorkflowExecutionInfo().getType().getName())
-        .isEqualTo(isReplaced ? "replacement" : "orphan");
     assertThat(west.getHistory(CHILD_ID, ""))
         .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
-        .hasSize(signalIds.size() - (isReplaced ? 0 : 1));
+        .hasSameSizeAs(signalIds);
   }
 
   @Test
-  void signalsAreLateIfTheParentClosesWithoutAReplacement() {
-    west.terminateWorkflow(PARENT_ID);
-    scenario.runFor(Duration.ofSeconds(5));
+  void signalsAreLateWithoutAReplacement() {
+    DeclaredLoss.rollBackWorkflow(scenario, "west", PARENT_ID);
     scenario.finish();
 
     assertThat(listUndeliveredInputs().getSignalsList())
@@ -115,8 +96,7 @@ final class OrphanInputsScenarioTest {
 
   @Test
   void lateSignalDoesNotReopenATerminatedOrphan() {
-    west.terminateWorkflow(PARENT_ID);
-    scenario.runFor(Duration.ofSeconds(5));
+    DeclaredLoss.rollBackWorkflow(scenario, "west", PARENT_ID);
     var method = AdminServiceGrpc.getDeliverLateSignalMethod();
     var delivery =
         DeliverLateSignalRequest.newBuilder()

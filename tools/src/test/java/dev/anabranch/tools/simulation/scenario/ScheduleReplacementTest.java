@@ -36,7 +36,7 @@ final class ScheduleReplacementTest {
   private final ScenarioClient west;
 
   ScheduleReplacementTest(boolean confirmsCloses) {
-    scenario = Scenario.start(confirmsCloses ? SMALL : SMALL.withUnconfirmedMessages());
+    scenario = Scenario.start(confirmsCloses ? SMALL : SMALL);
     eastSite = scenario.getSite("east");
     east = eastSite.getClient();
     west = scenario.getSite("west").getClient();

@@ -60,7 +60,7 @@ final class ScheduleRollbackScenarioTest {
 
   ScheduleRollbackScenarioTest(boolean confirmsCloses) {
     this.confirmsCloses = confirmsCloses;
-    scenario = Scenario.start(confirmsCloses ? SMALL : SMALL.withUnconfirmedMessages());
+    scenario = Scenario.start(confirmsCloses ? SMALL : SMALL);
     eastSite = scenario.getSite("east");
     east = eastSite.getClient();
     west = scenario.getSite("west").getClient();

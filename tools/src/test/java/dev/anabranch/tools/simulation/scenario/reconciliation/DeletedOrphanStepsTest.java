@@ -4,6 +4,7 @@ import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABA
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import io.temporal.api.command.v1.Command;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,16 +15,13 @@ class DeletedOrphanStepsTest extends PaymentFixture {
   private static final Duration RECLAMATION_DELAY = Duration.ofMinutes(5);
 
   DeletedOrphanStepsTest() {
-    super(
-        OPTIONS
-            .withUnconfirmedMessages()
-            .withConfigValue("reconciliation.tombstone-retention", "2m"));
+    super(OPTIONS.withConfigValue("reconciliation.tombstone-retention", "2m"));
   }
 
   @BeforeEach
   void startParent() {
     startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "central");
   }
 
   @Test
@@ -35,7 +33,7 @@ class DeletedOrphanStepsTest extends PaymentFixture {
     issueCommand(east, WORKFLOW_ID, start.build(), createCompletion());
     runChargeIn(east, "payment-1", "x");
     completeWorkflow(east, "payment-1");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     runChargingChild(central, WORKFLOW_ID, "payment-2", "start", "x");
     completeWorkflow(central, WORKFLOW_ID);
     assertThat(readReport(west, "").getStepsList()).hasSize(1);
@@ -54,7 +52,7 @@ class DeletedOrphanStepsTest extends PaymentFixture {
   void orphanWhoseStartFailedIsNotCounted() {
     east.getClient().startWorkflow("payment", AWAIT_RELEASE);
     startChild(east, WORKFLOW_ID, "payment", "start");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     scenario.runFor(RECLAMATION_DELAY);
 
     assertThat(readReport(west, "").getUnreadWorkflowCount()).isZero();

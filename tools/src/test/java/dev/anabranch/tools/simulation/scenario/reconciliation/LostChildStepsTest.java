@@ -11,7 +11,7 @@ import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.CommandType;
 import java.time.Duration;
@@ -22,28 +22,17 @@ import org.junit.jupiter.api.Test;
 class LostChildStepsTest extends PaymentFixture {
   private static final String PARENT_ID = "order";
 
-  LostChildStepsTest() {
-    super(OPTIONS.withUnconfirmedMessages());
-  }
-
   @BeforeEach
   void loseChild() {
     startReplicated(AWAIT_RELEASE);
-    NetworkFault eastHold = east.holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "central");
     startChild(east, WORKFLOW_ID, PARENT_ID, "start");
     startChild(east, PARENT_ID, "payment", "start");
     runChargeIn(east, "payment", "x");
     runChargingChild(east, PARENT_ID, "sibling", "start", "x");
-    west.getClient().failOverByForce();
-    west.getClient().startWorkflow("payment", AWAIT_RELEASE);
-    // An active site would write to the ancestors while their tails have arrived only in part.
-    holdReplication(east, west);
-    holdReplication(central, west);
-    eastHold.heal();
-    scenario.runFor(Duration.ofSeconds(20));
-    central.getClient().failOverByForce();
-    scenario.healFaults();
-    scenario.awaitReplication();
+    DeclaredLoss.declareOtherSitesLost(scenario, "central");
+    central.getClient().startWorkflow("payment", AWAIT_RELEASE);
+    DeclaredLoss.returnLostSites(scenario);
     central.getClient().awaitEvents(PARENT_ID, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED, 1);
   }
 

@@ -7,6 +7,7 @@ import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.LostChildStep;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.CommandType;
@@ -16,18 +17,14 @@ import org.junit.jupiter.api.Test;
 
 /** The reports account for lost work that is not an activity of the forked workflow. */
 class LostWorkReportTest extends PaymentFixture {
-  LostWorkReportTest() {
-    super(OPTIONS.withUnconfirmedMessages());
-  }
-
   @Test
   void childOfALosingBranchIsReportedWithItsSteps() {
     startReplicated(
         new Step.RunChild(List.of(Step.runActivity(), Step.runActivity())), AWAIT_RELEASE);
-    east.holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "central");
     east.startWorker();
     east.getClient().awaitResult(WORKFLOW_ID + "/0");
-    central.getClient().failOverByForce();
+    DeclaredLoss.declareOtherSitesLost(scenario, "central");
     central.getClient().terminateWorkflow(WORKFLOW_ID);
     finishScenario();
     scenario.runFor(Duration.ofSeconds(5));

@@ -295,7 +295,7 @@ class MultiSiteDurabilityTest extends PaymentFixture {
     private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
 
     UnconfirmedSender() {
-      super(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT).withUnconfirmedMessages());
+      super(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
     }
 
     @BeforeEach

@@ -12,6 +12,7 @@ import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import java.time.Duration;
@@ -24,20 +25,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The report matches the steps of an orphan with those of whatever replaces it. */
 class OrphanStepsTest extends PaymentFixture {
-  OrphanStepsTest() {
-    super(OPTIONS.withUnconfirmedMessages());
-  }
-
   @BeforeEach
   void startParent() {
     startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "central");
   }
 
   @Test
   void stepOfAChildThatIsStartedAgainIsRepeated() {
     runChargingChild(east, WORKFLOW_ID, "payment", "first start", "x");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     runChargingChild(central, WORKFLOW_ID, "payment", "second start", "x");
     runChargingChild(central, WORKFLOW_ID, "payment", "third start", "x");
     finishScenario();
@@ -49,7 +46,7 @@ class OrphanStepsTest extends PaymentFixture {
   @ValueSource(strings = {"x", "another ciphertext"})
   void stepOfAChildWithAnotherWorkflowIdIsPossiblyRepeated(String secondInput) {
     runChargingChild(east, WORKFLOW_ID, "payment-1", "start", "x");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     runChargingChild(central, WORKFLOW_ID, "payment-2", "start", secondInput);
     finishScenario();
 
@@ -59,7 +56,7 @@ class OrphanStepsTest extends PaymentFixture {
   @Test
   void equalInputIsPreferredToAnEarlierChild() {
     runChargingChild(east, WORKFLOW_ID, "payment-1", "start", "x");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     runChargingChild(central, WORKFLOW_ID, "payment-2", "start", "y");
     runChargingChild(central, WORKFLOW_ID, "payment-3", "start", "x");
     finishScenario();
@@ -72,7 +69,7 @@ class OrphanStepsTest extends PaymentFixture {
   void stepOfADescendantIsRepeated() {
     startChild(east, WORKFLOW_ID, "order-1", "start");
     runChargingChild(east, "order-1", "payment", "start", "x");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     startChild(central, WORKFLOW_ID, "order-2", "start");
     runChargingChild(central, "order-2", "payment", "start", "x");
     finishScenario();
@@ -83,7 +80,7 @@ class OrphanStepsTest extends PaymentFixture {
   @Test
   void stepOfAnOrphanIsMatchedWithAStepOfItsParent() {
     runChargingChild(east, WORKFLOW_ID, "payment", "start", "x");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     List.of("y", "z", "x").forEach(input -> runChargeIn(central, WORKFLOW_ID, input));
     finishScenario();
 
@@ -93,7 +90,7 @@ class OrphanStepsTest extends PaymentFixture {
   @Test
   void lostStepOfAParentIsMatchedWithAStepOfItsChild() {
     runChargeIn(east, WORKFLOW_ID, "x");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     runChargingChild(central, WORKFLOW_ID, "payment", "start", "x");
     finishScenario();
 
@@ -101,25 +98,12 @@ class OrphanStepsTest extends PaymentFixture {
   }
 
   @Test
-  void stepOfAnAdoptedChildIsNotMatchedWithThatOfALaterChild() {
-    runChargingChild(east, WORKFLOW_ID, "payment", "first start", "x");
-    rollBackParent(central);
-    startChild(central, WORKFLOW_ID, "payment", "first start");
-    runChargingChild(central, WORKFLOW_ID, "payment", "second start", "x");
-    finishScenario();
-
-    assertThat(readReport(west, "")).isEqualTo(ListRepeatedStepsResponse.getDefaultInstance());
-  }
-
-  @Test
-  void stepOfAnAdoptedChildThatIsReplacedIsRepeated() {
+  void stepOfAnOpenChildWhoseStartIsRepeatedIsRepeated() {
     startChild(east, WORKFLOW_ID, "payment", "start");
     runChargeIn(east, "payment", "x");
-    rollBackParent(central);
-    central.holdReplication();
-    completeWorkflow(central, WORKFLOW_ID);
-    rollBackParent(west);
-    runChargingChild(west, WORKFLOW_ID, "payment", "start", "x");
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
+
+    runChargingChild(central, WORKFLOW_ID, "payment", "start", "x");
     finishScenario();
 
     assertOnlyStep(STEP_OUTCOME_REPEATED, "payment", "payment");
@@ -128,7 +112,7 @@ class OrphanStepsTest extends PaymentFixture {
   @Test
   void stepThatAlsoTimedOutHasOneRow() {
     runChargingChild(east, WORKFLOW_ID, "payment", "first start", "x");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     startChild(central, WORKFLOW_ID, "payment", "second start");
     issueCommand(central, "payment", createCharge(1, TextPayloads.encodeText("x")));
     startCharge(central);
@@ -144,7 +128,7 @@ class OrphanStepsTest extends PaymentFixture {
         IntStream.range(0, 50).mapToObj(index -> index + "x".repeat(5_000)).toList();
     startChild(east, WORKFLOW_ID, "payment-1", "start");
     inputs.forEach(input -> runChargeIn(east, "payment-1", input));
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     startChild(central, WORKFLOW_ID, "payment-2", "start");
     inputs.forEach(input -> runChargeIn(central, "payment-2", input));
     finishScenario();
@@ -159,7 +143,7 @@ class OrphanStepsTest extends PaymentFixture {
   @Test
   void deletedOrphanMakesTheReportIncomplete() {
     runChargingChild(east, WORKFLOW_ID, "payment-1", "start", "x");
-    rollBackParent(central);
+    DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     runChargingChild(central, WORKFLOW_ID, "payment-2", "start", "x");
     deleteRun(central, "payment-1", "");
     scenario.runFor(Duration.ofMinutes(1));

@@ -12,10 +12,7 @@ import org.junit.jupiter.api.Test;
 /** With five sites, a second site that stores a message's effect does not make it permanent. */
 class OutboxConfirmationTest extends ThreeSiteFixture {
   OutboxConfirmationTest() {
-    super(
-        OPTIONS
-            .withUnconfirmedMessages()
-            .withSites(List.of("east", "central", "west", "north", "south")));
+    super(OPTIONS.withSites(List.of("east", "central", "west", "north", "south")));
   }
 
   @Test

@@ -28,7 +28,6 @@ class PurgeCasesTest extends ThreeSiteFixture {
   PurgeCasesTest() {
     super(
         OPTIONS
-            .withUnconfirmedMessages()
             .withConfigValue("replication.log-limit", "1KiB")
             .withConfigValue("reconciliation.tombstone-retention", "1m"));
   }

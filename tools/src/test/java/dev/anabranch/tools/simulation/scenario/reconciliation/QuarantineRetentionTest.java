@@ -8,7 +8,6 @@ import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reclamation of tombstones beside a quarantined workflow. */
 class QuarantineRetentionTest extends ThreeSiteFixture {
@@ -24,9 +23,6 @@ class QuarantineRetentionTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A quarantined workflow keeps its namespace from settling",
-      withExceptions = AssertionError.class)
   void tombstoneOfAnotherWorkflowIsReclaimed() {
     scenario.getScheduler().getLog().failOnErrors(_ -> true);
     startReplicated(AWAIT_RELEASE);

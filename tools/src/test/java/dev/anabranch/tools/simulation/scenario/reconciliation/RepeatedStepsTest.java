@@ -41,10 +41,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reports name every step that ran or may have run twice, and no step that ran once. */
 class RepeatedStepsTest extends PaymentFixture {
-  RepeatedStepsTest() {
-    super(OPTIONS.withUnconfirmedMessages());
-  }
-
   @BeforeEach
   void startWorkflow() {
     startReplicated(AWAIT_RELEASE);

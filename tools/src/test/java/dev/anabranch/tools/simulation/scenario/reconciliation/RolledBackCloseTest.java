@@ -27,10 +27,6 @@ class RolledBackCloseTest extends ThreeSiteFixture {
   private static final String CHILD_ID = WORKFLOW_ID + "/0";
   private static final Duration DELIVERY_TIME = Duration.ofSeconds(5);
 
-  RolledBackCloseTest() {
-    super(OPTIONS.withUnconfirmedMessages());
-  }
-
   @Test
   void rolledBackCloseOfTheParentLeavesItsChildOpen() {
     startReplicatedChild();

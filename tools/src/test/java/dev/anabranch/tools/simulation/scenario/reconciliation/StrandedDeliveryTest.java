@@ -1,10 +1,10 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.CommandType;
@@ -14,11 +14,19 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A workflow's signal finds its target closed at the new site. */
+@ParameterizedClass
+@ValueSource(ints = {FormatVersions.VERSION_3, FormatVersions.VERSION_4})
 class StrandedDeliveryTest extends PaymentFixture {
   private static final String SENDER_ID = "sender";
+
+  StrandedDeliveryTest(int formatVersion) {
+    super(OPTIONS, formatVersion);
+  }
 
   @BeforeEach
   void startWorkflows() {
@@ -26,28 +34,19 @@ class StrandedDeliveryTest extends PaymentFixture {
     issueCommand(east, WORKFLOW_ID);
   }
 
-  @Test
-  void senderWaitsForTheStrandedDelivery() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 120})
+  void signalWhoseSenderGetsAFailureNeverTakesEffect(int outageSeconds) {
     strandDeliveryAndCloseTarget();
-    scenario.runFor(Duration.ofSeconds(10));
+    scenario.runFor(Duration.ofSeconds(outageSeconds));
+    assertThat(getSenderEventTypes())
+        .contains(EVENT_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION_FAILED);
 
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     finishScenario();
 
-    assertThat(listLateSignalIds(central)).hasSize(1);
-    assertThat(getSenderEventTypes()).contains(EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A sender waits for a tail for only 60 s",
-      withExceptions = AssertionError.class)
-  void senderOfALateSignalGetsNoFailureDuringALongOutage() {
-    strandDeliveryAndCloseTarget();
-    scenario.runFor(Duration.ofMinutes(2));
-
-    finishScenario();
-
-    assertThat(getSenderEventTypes()).contains(EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED);
+    assertThat(getSignals(central)).isEmpty();
+    assertThat(listLateSignalIds(central)).isEmpty();
   }
 
   @Test
@@ -73,7 +72,7 @@ class StrandedDeliveryTest extends PaymentFixture {
     var hold = holdReplication(central, west);
     var holdToEast = holdReplication(central, east);
     central.getClient().failOverByForce();
-    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    completeWorkflow(central, WORKFLOW_ID);
     hold.heal();
     holdToEast.heal();
   }

@@ -3,7 +3,6 @@ package dev.anabranch.tools.simulation.scenario;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.completeTask;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.createChildStart;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.createCompletion;
-import static dev.anabranch.tools.simulation.scenario.ManualTasks.createContinueAsNew;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.startWorkflow;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
@@ -11,12 +10,8 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECU
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED;
 import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -27,10 +22,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A parent that adopts an orphan gets its result or a working child, whatever became of it. */
-final class OrphanAdoptionScenarioTest {
+/** A parent that repeats the start of an orphan gets a working child, whatever became of it. */
+final class OrphanReplacementScenarioTest {
   private static final int PARTITION_COUNT = 3;
   private static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
   private static final Duration RECLAMATION_DELAY = Duration.ofSeconds(40);
@@ -47,10 +42,8 @@ final class OrphanAdoptionScenarioTest {
       Scenario.start(
           ScenarioOptions.DEFAULT
               .withPartitionCount(PARTITION_COUNT)
-              .withUnconfirmedMessages()
               .withConfigValue("reconciliation.tombstone-retention", "10s"));
   private final ScenarioClient east = scenario.getSite("east").getClient();
-  private final ScenarioClient central = scenario.getSite("central").getClient();
   private final ScenarioClient west = scenario.getSite("west").getClient();
   private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
   private String parentId;
@@ -69,139 +62,56 @@ final class OrphanAdoptionScenarioTest {
     scenario.awaitReplication();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void adoptionOfADeletedOrphanGivesItsResult(boolean exceedsTombstoneRetention) {
-    String orphanRunId = createOrphan(/* isCompleted= */ true);
-    deleteRun(east, "leg", "");
-    scenario.runFor(exceedsTombstoneRetention ? RECLAMATION_DELAY : Duration.ZERO);
-
-    completeTask(east, "Shipment", START_CHILD);
-
-    assertChildCompleted(east);
-    assertThat(getStartedRunId(east)).isEqualTo(orphanRunId);
-  }
-
-  @Test
-  void deletedOrphanDoesNotStartAgainAfterItsTerminationRolledBack() {
-    String orphanRunId = createOrphan(/* isCompleted= */ true);
-    deleteRun(east, "leg", "");
-    completeParentOnALosingBranch();
-    scenario.runFor(RECLAMATION_DELAY);
-
-    completeTask(west, "Shipment", START_CHILD);
-
-    assertChildCompleted(west);
-    assertThat(getStartedRunId(west)).isEqualTo(orphanRunId);
-  }
-
-  @Test
-  void orphanWhoseResultWasFreedWithAnEarlierRunOfItsParentIsReplaced() {
-    NetworkFault hold = scenario.getSite("west").holdReplication();
-    completeTask(west, "Shipment", List.of(createContinueAsNew()));
-    String orphanRunId = startChild(west, START_CHILD);
-    completeTask(west, "Leg", COMPLETE_RUN);
-    forkParent(east, hold);
-    String firstRunId = getRunId(east, parentId);
-    completeTask(east, "Shipment", List.of(createContinueAsNew()));
-    deleteRun(east, parentId, firstRunId);
-    deleteRun(east, "leg", "");
-    scenario.runFor(RECLAMATION_DELAY);
-
-    assertChildIsReplaced(east, START_CHILD, orphanRunId);
+  enum OrphanState {
+    OPEN,
+    COMPLETED,
+    DELETED,
+    RECLAIMED
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void orphanWhoseOwnStartRolledBackIsReplaced(boolean isRivalCompleted) {
-    NetworkFault westHold = scenario.getSite("west").holdReplication();
+  @EnumSource
+  void orphanIsReplacedWhateverTheReusePolicy(OrphanState state) {
+    DeclaredLoss.holdReplicationTo(scenario, "east");
     String orphanRunId = startChild(west, START_CHILD);
-    central.failOverByForce();
-    scenario.runFor(DELIVERY_DELAY);
-    NetworkFault centralHold = scenario.getSite("central").holdReplication();
-    startChild(central, List.of(createChildStart("leg", "Rival")));
-    if (isRivalCompleted) {
-      completeTask(central, "Rival", COMPLETE_RUN);
+    if (state != OrphanState.OPEN) {
+      completeTask(west, "Leg", COMPLETE_RUN);
     }
-    forkParent(east, centralHold);
-    westHold.heal();
-    scenario.runFor(DELIVERY_DELAY.multipliedBy(2));
-
-    assertChildIsReplaced(east, START_CHILD, orphanRunId);
-  }
-
-  @Test
-  void orphanThatALosingBranchTerminatedIsReplacedWhateverTheReusePolicy() {
-    String orphanRunId = createOrphan(/* isCompleted= */ false);
-    completeParentOnALosingBranch();
+    DeclaredLoss.rollBackWorkflow(scenario, "east", parentId);
+    ManualTasks.assertNoTask(scenario, east, "Leg");
+    if (state == OrphanState.DELETED || state == OrphanState.RECLAIMED) {
+      deleteRun(east, "leg", "");
+      scenario.runFor(state == OrphanState.RECLAIMED ? RECLAMATION_DELAY : Duration.ZERO);
+    }
     Command.Builder start = START_CHILD.getFirst().toBuilder();
     start
         .getStartChildWorkflowExecutionCommandAttributesBuilder()
         .setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE);
 
-    assertChildIsReplaced(west, List.of(start.build()), orphanRunId);
+    assertChildIsReplaced(east, List.of(start.build()), orphanRunId);
   }
 
   @Test
-  void adoptionOfADeletedOrphanGivesItsResultAfterItsWorkflowIdWasReused() {
-    String orphanRunId = createOrphan(/* isCompleted= */ true);
-    deleteRun(east, "leg", "");
-    startWorkflow(scenario, "leg", "Other");
-    deleteRun(east, "leg", "");
-    scenario.runFor(RECLAMATION_DELAY);
+  void orphanWhoseOwnStartRolledBackIsReplaced() {
+    DeclaredLoss.holdReplicationTo(scenario, "east");
+    String orphanRunId = startChild(west, START_CHILD);
+    DeclaredLoss.declareOtherSitesLost(scenario, "east");
+    east.signalWorkflow(parentId, "rival");
+    startWorkflow(scenario, "leg", "Rival");
+    completeTask(east, "Rival", COMPLETE_RUN);
+    DeclaredLoss.returnLostSites(scenario);
 
-    completeTask(east, "Shipment", START_CHILD);
-
-    assertChildCompleted(east);
-    assertThat(getStartedRunId(east)).isEqualTo(orphanRunId);
+    assertChildIsReplaced(east, START_CHILD, orphanRunId);
   }
 
   @Test
   void orphanThatNeverStartedTakesItsWorkflowIdFromAnotherOrphan() {
-    NetworkFault hold = scenario.getSite("west").holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "east");
     String rivalRunId =
         startChild(west, List.of(createChildStart("leg", "Rival"), START_CHILD.getFirst()));
-    forkParent(east, hold);
+    DeclaredLoss.rollBackWorkflow(scenario, "east", parentId);
 
     assertChildIsReplaced(east, START_CHILD, rivalRunId);
-  }
-
-  @Test
-  void completedOrphanCannotBeReset() {
-    createOrphan(/* isCompleted= */ true);
-    var reset = scenario.getRequests().createReset(RequestFactory.createExecution("leg", ""), 4);
-
-    assertThatThrownBy(
-            () -> east.call(WorkflowServiceGrpc.getResetWorkflowExecutionMethod(), reset))
-        .isInstanceOfSatisfying(
-            ApiException.class,
-            error -> assertThat(error.getCode()).isEqualTo(Code.FAILED_PRECONDITION));
-  }
-
-  /** Starts the child at west, and rolls its initiation back at east. Returns its run ID. */
-  private String createOrphan(boolean isCompleted) {
-    NetworkFault hold = scenario.getSite("west").holdReplication();
-    String runId = startChild(west, START_CHILD);
-    if (isCompleted) {
-      completeTask(west, "Leg", COMPLETE_RUN);
-    }
-    forkParent(east, hold);
-    return runId;
-  }
-
-  /** The command that terminates the orphan takes effect, and its cause rolls back at west. */
-  private void completeParentOnALosingBranch() {
-    NetworkFault hold = leaders.holdReplicationOf(parentId);
-    completeTask(east, "Shipment", COMPLETE_RUN);
-    scenario.runFor(DELIVERY_DELAY);
-    forkParent(west, hold);
-  }
-
-  private void forkParent(ScenarioClient client, NetworkFault hold) {
-    client.failOverByForce();
-    client.signalWorkflow(parentId, "rival");
-    hold.heal();
-    scenario.runFor(DELIVERY_DELAY.multipliedBy(2));
   }
 
   private String startChild(ScenarioClient client, List<Command> commands) {
