@@ -71,7 +71,8 @@ record BatchStep(
     return readPage(job, calls.getNamespaceName(key.namespaceId()))
         .thenComposeAsync(
             progress ->
-                intents.commitIntent(partition, key, decision -> savePage(decision, job, progress)),
+                JobIntents.commitIntent(
+                    partition, key, decision -> savePage(decision, job, progress)),
             partition.getSession().getLoop())
         .thenApply(BatchJobs::loadOpenJob);
   }

@@ -7,6 +7,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.protocol.job.TargetStatus;
 import dev.anabranch.server.job.Job;
@@ -74,11 +75,12 @@ record TargetCall(
   }
 
   private CompletableFuture<Outcome> callWorkflow(BatchTarget run) {
-    BatchOperations operations = new BatchOperations(calls, job.definition().getBatch());
     return resolveRequestId()
         .thenCompose(
             requestId ->
-                operations.applyToTarget(run, requestId).thenApply(_ -> Outcome.COMPLETED));
+                new BatchOperations(calls.withCallId(requestId), job.definition().getBatch())
+                    .applyToTarget(run, requestId)
+                    .thenApply(_ -> Outcome.COMPLETED));
   }
 
   /** As in Temporal, a run that is gone counts as completed. */
@@ -87,7 +89,8 @@ record TargetCall(
       return error.getCode() == Code.NOT_FOUND ? Outcome.COMPLETED : Outcome.FAILED;
     }
     ApiException busy = Errors.createResourceExhausted(RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW, "");
-    return error.getStatus().getDetailsList().containsAll(busy.getStatus().getDetailsList())
+    return error.hasDetail(RetryAtClient.class)
+            || error.getStatus().getDetailsList().containsAll(busy.getStatus().getDetailsList())
         ? Outcome.DEFERRED
         : Outcome.UNANSWERED;
   }

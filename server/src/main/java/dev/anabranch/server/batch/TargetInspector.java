@@ -25,7 +25,6 @@ import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.LeaderCall;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -79,15 +78,14 @@ final class TargetInspector {
     RunState current = decision.getRun();
     BatchTarget target = request.getTarget();
     boolean namesRun = !target.getExecution().getRunId().isEmpty();
-    long tipVersion = decision.getParentState().getTipId().getFailoverVersion();
-    List<Long> awaitedVersions =
-        call.getPartition().getLagWindows().listAwaitedVersions(call.getKey().namespaceId());
-    boolean canTailWin = awaitedVersions.stream().anyMatch(version -> tipVersion <= version);
+    boolean canTailWin = Runs.isOpen(current) ? update.canTailWin() : update.isWorkflowUnknown();
+    boolean hasOpenLagWindow =
+        call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
     TargetStatus.Builder status = TargetStatus.newBuilder();
     if (!namesRun && !Runs.isOpen(current)) {
       status
           .setMayArrive(canTailWin || update.mayHavePendingInputs())
-          .setMayBeOpened(!awaitedVersions.isEmpty() || update.mayHavePendingInputs());
+          .setMayBeOpened(hasOpenLagWindow || update.mayHavePendingInputs());
     }
     boolean isChainOpen =
         target.getIsOpen()

@@ -39,6 +39,7 @@ public final class CallContext {
   private volatile @Nullable Runnable discardHandler;
   private volatile boolean isLongPoll;
   private volatile boolean isServerCall;
+  private volatile String callId = "";
   private volatile Supplier<CompletableFuture<Void>> clientProbe =
       () -> CompletableFuture.completedFuture(null);
 
@@ -147,9 +148,17 @@ public final class CallContext {
     return clientProbe.get();
   }
 
-  /** Records that a schedule or a batch operation makes the call. */
-  public void markServerCall() {
+  /**
+   * Records that a schedule or a batch operation makes the call. Repetitions have the same {@code
+   * serverCallId}, unless it is empty.
+   */
+  public void markServerCall(String serverCallId) {
     isServerCall = true;
+    callId = serverCallId;
+  }
+
+  String getCallId() {
+    return callId;
   }
 
   boolean isServerCall() {

@@ -1,13 +1,15 @@
 package dev.anabranch.server.job;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.Empty;
-import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.partition.Confirmations;
@@ -28,6 +30,7 @@ import java.util.function.Function;
  * over has the effect, or the intent to repeat, and a losing branch has done nothing.
  */
 public final class JobIntents {
+  /** A control operation without an effect. */
   private static final WorkflowMethod<Empty, Empty> CONFIRM_WORKFLOW =
       new WorkflowMethod<>(
           new PeerMethod<>(
@@ -40,6 +43,8 @@ public final class JobIntents {
           Empty.parser(),
           Empty.parser());
 
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
   private final WorkflowRouter router;
   private final ServerCalls calls;
 
@@ -47,11 +52,10 @@ public final class JobIntents {
   public JobIntents(WorkflowApi workflowApi, ServerCalls calls) {
     this.router = workflowApi.getRouter();
     this.calls = calls;
+
     workflowApi
         .getEndpoint()
-        .register(
-            CONFIRM_WORKFLOW,
-            (call, request) -> commitIntent(call.getPartition(), call.getKey(), _ -> request));
+        .register(CONFIRM_WORKFLOW, (call, request) -> completedFuture(request));
   }
 
   /** Completes once all that a job has read of {@code workflowId} is confirmed. */
@@ -64,29 +68,43 @@ public final class JobIntents {
   }
 
   /**
-   * Completes once the job's branch, with the records of {@code handler}, is confirmed (R9). Stores
-   * nothing while no standby is current.
+   * Stores the records of {@code handler}, and completes once the job's branch is confirmed (R9).
+   * That takes as long as replication lags. Call it on the partition's loop.
    */
-  public <R> CompletableFuture<R> commitIntent(
+  public static <R> CompletableFuture<R> commitIntent(
       Partition partition, WorkflowKey key, Function<Decision, R> handler) {
+    record Intent<R>(R result, TransitionId tipId) {}
+    return partition
+        .updateWorkflow(
+            key,
+            update -> {
+              Decision decision = update.getDecision();
+              decision.setControlOperation(true);
+              R result = handler.apply(decision);
+              decision.claimVersion();
+              return new Intent<>(result, decision.getState().getTipId());
+            })
+        .thenCompose(
+            intent ->
+                awaitConfirmed(partition, key, intent.tipId()).thenApply(_ -> intent.result()));
+  }
+
+  /** A new step would add a later tip, so this waits beyond the timeout of one attempt. */
+  private static CompletableFuture<Void> awaitConfirmed(
+      Partition partition, WorkflowKey key, TransitionId tipId) {
     Confirmations confirmations = partition.getConfirmations();
-    String namespaceId = key.namespaceId();
-    return partition.updateWorkflow(
-        key,
-        update -> {
-          if (confirmations.hasConfirmationQuorum(namespaceId)
-              || confirmations.hasMultiSiteSteps(namespaceId)) {
-            if (!confirmations.canConfirmWrites(namespaceId)) {
-              throw new ApiException(
-                  Code.UNAVAILABLE, "No second site can confirm a step of the job.");
-            }
-            update.getConfirmationWait().requireConfirmation();
-          }
-          R result = handler.apply(update.getDecision());
-          if (update.getDecision().getState().hasTipId()) {
-            update.getDecision().claimVersion();
-          }
-          return result;
-        });
+    partition.getWriteLease().requireLease(key.namespaceId(), tipId.getFailoverVersion());
+    if (confirmations.isConfirmed(key.namespaceId(), tipId)
+        || !(confirmations.hasConfirmationQuorum(key.namespaceId())
+            || confirmations.hasMultiSiteSteps(key.namespaceId()))) {
+      return completedFuture(null);
+    }
+    return confirmations
+        .awaitConfirmed(key.namespaceId(), tipId, Confirmations.TIMEOUT)
+        .exceptionallyCompose(
+            _ ->
+                Futures.awaitDelay(partition.getSession().getLoop(), RETRY_DELAY)
+                    .thenApply(_ -> null))
+        .thenCompose(_ -> awaitConfirmed(partition, key, tipId));
   }
 }

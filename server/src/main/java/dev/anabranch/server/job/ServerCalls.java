@@ -19,7 +19,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Makes a job's calls through the local site's client API. Thread-safe. */
+/**
+ * Makes a job's calls through the local site's client API. A write is answered once it is
+ * confirmed. Thread-safe.
+ */
 public final class ServerCalls {
   /** The identity in the events that jobs cause. */
   public static final String IDENTITY = "anabranch-job";
@@ -30,11 +33,23 @@ public final class ServerCalls {
   private final ApiDispatcher api;
   private final NodeClock clock;
   private final NamespaceDirectory directory;
+  private final String callId;
 
   public ServerCalls(ApiDispatcher api, NodeClock clock, NamespaceDirectory directory) {
+    this(api, clock, directory, /* callId= */ "");
+  }
+
+  private ServerCalls(
+      ApiDispatcher api, NodeClock clock, NamespaceDirectory directory, String callId) {
     this.api = api;
     this.clock = clock;
     this.directory = directory;
+    this.callId = callId;
+  }
+
+  /** Returns calls that a workflow applies once, even if their request has no ID. */
+  public ServerCalls withCallId(String newCallId) {
+    return new ServerCalls(api, clock, directory, newCallId);
   }
 
   /** Returns the failure of a call if a retry would fail in the same way, and throws it if not. */
@@ -95,7 +110,7 @@ public final class ServerCalls {
   /** Returns the context of one call of a job. */
   public CallContext createContext() {
     CallContext context = new CallContext(clock, CALL_TIMEOUT, HEADERS);
-    context.markServerCall();
+    context.markServerCall(callId);
     return context;
   }
 }

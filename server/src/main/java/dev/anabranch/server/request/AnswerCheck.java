@@ -97,7 +97,7 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
     if (awaitedId == null) {
       return TransitionIds.NONE;
     }
-    if (update.isWorkflowUnknown()) {
+    if (isWorkflowUnknown()) {
       throw createUnknownWorkflowError();
     }
     update.getDecision().claimVersion();
@@ -117,7 +117,7 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
           "Workflow %s has no open run, and signals that can open one await their re-injection."
               .formatted(decision.getWorkflowId()));
     }
-    if (update.isWorkflowUnknown()
+    if (isWorkflowUnknown()
         && (error.getCode() == Code.ALREADY_EXISTS || (isNotFound && !isNamedCloseFinal()))) {
       throw createUnknownWorkflowError();
     }
@@ -139,6 +139,10 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
         && !decision.hasOpenRun()
         && update.canTailWin()
         && !update.mayHavePendingInputs();
+  }
+
+  private boolean isWorkflowUnknown() {
+    return policy.canTargetBeStranded() && update.isWorkflowUnknown();
   }
 
   private boolean hasOpenedRunAfter(TransitionId tipId) {

@@ -103,7 +103,7 @@ public final class ScheduleCalls {
   }
 
   public JobStep createStep() {
-    return new ScheduleStep(calls, intents);
+    return new ScheduleStep(calls, intents, clock);
   }
 
   public void registerCalls(ApiDispatcher api) {

@@ -105,7 +105,13 @@ final class ScheduleEditor {
     }
   }
 
-  private boolean isInCatchUpWindow(long dueMillis, long nowMillis) {
+  void countMissedTime() {
+    progress
+        .getInfoBuilder()
+        .setMissedCatchupWindow(progress.getInfo().getMissedCatchupWindow() + 1);
+  }
+
+  boolean isInCatchUpWindow(long dueMillis, long nowMillis) {
     return nowMillis - dueMillis
         <= Times.toMillis(definition.getSchedule().getPolicies().getCatchupWindow());
   }
@@ -209,9 +215,7 @@ final class ScheduleEditor {
       progress.setProcessedThroughMillis(nominalMillis);
 
       if (!isInCatchUpWindow(dueMillis, nowMillis)) {
-        progress
-            .getInfoBuilder()
-            .setMissedCatchupWindow(progress.getInfo().getMissedCatchupWindow() + 1);
+        countMissedTime();
       } else {
         bufferAction(nominalMillis, dueMillis, SCHEDULE_OVERLAP_POLICY_UNSPECIFIED, "");
       }

@@ -7,6 +7,7 @@ import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_PO
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.state.Decision;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * ID. The start then finds its earlier run. If that run is stranded, the two starts are a fork of
  * one workflow ID, and one wins (R2). So no time fires twice on the winning branch.
  */
-record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
+record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) implements JobStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScheduleStep.class);
 
   @Override
@@ -79,12 +80,11 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
 
   private CompletableFuture<Boolean> advanceSchedule(
       Partition partition, WorkflowKey key, Optional<ClosedWorkflow> closed) {
-    return intents
-        .commitIntent(partition, key, decision -> planActions(decision, closed))
+    return JobIntents.commitIntent(partition, key, decision -> planActions(decision, closed))
         .thenCompose(planned -> runActions(partition, key, planned));
   }
 
-  private static WorkflowState planActions(Decision decision, Optional<ClosedWorkflow> closed) {
+  private static Plan planActions(Decision decision, Optional<ClosedWorkflow> closed) {
     ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
     if (closed.isPresent() && ScheduleActions.recordClose(schedule, closed.get())) {
       ScheduleActions.pauseOnFailure(decision, schedule, closed.get());
@@ -92,7 +92,8 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
     // An earlier release has suspended them.
     Orphans.terminateOrphans(decision, _ -> true);
     schedule.bufferDueActions(decision.getTimeMillis());
-    if (schedule.getProgress().getStartingActionsCount() == 0) {
+    boolean isNew = schedule.getProgress().getStartingActionsCount() == 0;
+    if (isNew) {
       ScheduleActions.selectStarts(schedule);
       for (ScheduledAction.Builder action :
           schedule.getProgress().getStartingActionsBuilderList()) {
@@ -100,7 +101,7 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
       }
     }
     schedule.saveSchedule(decision);
-    return decision.getState();
+    return new Plan(decision.getState(), isNew);
   }
 
   /**
@@ -130,8 +131,8 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
   }
 
   private CompletableFuture<Boolean> runActions(
-      Partition partition, WorkflowKey key, WorkflowState planned) {
-    ScheduleEditor schedule = ScheduleEditor.loadSchedule(planned.getRun());
+      Partition partition, WorkflowKey key, Plan planned) {
+    ScheduleEditor schedule = ScheduleEditor.loadSchedule(planned.state().getRun());
     var workflows =
         new ScheduledWorkflows(calls, calls.getNamespaceName(key.namespaceId()), schedule);
     List<ScheduledAction> actions = schedule.getProgress().getStartingActionsList();
@@ -149,18 +150,25 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
   }
 
   /** Completes with empty if a later step must repeat the start. The others are recorded. */
-  private static CompletableFuture<Optional<ActionResult>> tryStart(
-      ScheduledWorkflows workflows, ScheduledAction action, WorkflowState planned) {
+  private CompletableFuture<Optional<ActionResult>> tryStart(
+      ScheduledWorkflows workflows, ScheduledAction action, Plan planned) {
+    if (planned.isNew()
+        && action.getManualRequestId().isEmpty()
+        && !workflows
+            .schedule()
+            .isInCatchUpWindow(action.getDueTimeMillis(), clock.getWallClockMillis())) {
+      return completedFuture(Optional.of(new ActionResult(action, null, /* isMissed= */ true)));
+    }
     String scheduleId = workflows.schedule().getDefinition().getScheduleId();
     String workflowId =
         ScheduledWorkflows.createStartRequest(workflows.schedule(), action).getWorkflowId();
     // A schedule's only messages are the terminations of its orphans.
     boolean mayMeetOrphan =
-        planned.getOutboxList().stream()
+        planned.state().getOutboxList().stream()
             .anyMatch(message -> message.getTarget().getWorkflowId().equals(workflowId));
     return workflows
         .startWorkflow(action)
-        .thenApply(run -> Optional.of(new ActionResult(action, run)))
+        .thenApply(run -> Optional.of(new ActionResult(action, run, /* isMissed= */ false)))
         .exceptionally(
             failure -> {
               ApiException error = Futures.requireApiException(failure);
@@ -170,7 +178,7 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
               }
               LOGGER.warn(
                   "Schedule {} did not start {}: {}", scheduleId, workflowId, error.getMessage());
-              return Optional.of(new ActionResult(action, null));
+              return Optional.of(new ActionResult(action, null, /* isMissed= */ false));
             });
   }
 
@@ -188,6 +196,10 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
     for (ActionResult result : results) {
       ScheduleActions.recordStart(
           schedule, result.action(), result.run(), decision.getTimeMillis());
+      if (result.isMissed()) {
+        schedule.countMissedTime();
+        schedule.addRemainingActions(1);
+      }
     }
     schedule.saveSchedule(decision);
     return true;
@@ -206,6 +218,15 @@ record ScheduleStep(ServerCalls calls, JobIntents intents) implements JobStep {
     return completedFuture(true);
   }
 
-  /** {@code run} is null if the start was refused for good. */
-  private record ActionResult(ScheduledAction action, @Nullable WorkflowExecution run) {}
+  /** {@code isNew} is true if no earlier step can have started the actions in {@code state}. */
+  private record Plan(WorkflowState state, boolean isNew) {}
+
+  /**
+   * The end of a starting action.
+   *
+   * @param run null if no workflow has started
+   * @param isMissed true if the confirmation of the plan has outlasted the catch-up window
+   */
+  private record ActionResult(
+      ScheduledAction action, @Nullable WorkflowExecution run, boolean isMissed) {}
 }

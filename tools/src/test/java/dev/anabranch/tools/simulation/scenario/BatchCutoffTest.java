@@ -2,6 +2,7 @@ package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.batch.v1.BatchOperationTermination;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
@@ -24,7 +25,12 @@ final class BatchCutoffTest {
     east.startWorkflow("earlier");
     scenario.awaitReplication();
     eastSite.holdReplication();
-    startBatch(createRequest().setVisibilityQuery("ExecutionStatus = 'Running'"));
+    east.getChannel()
+        .sendCall(
+            WorkflowServiceGrpc.getStartBatchOperationMethod(),
+            createRequest().setVisibilityQuery("ExecutionStatus = 'Running'").build(),
+            ApiChannel.CALL_TIMEOUT);
+    scenario.runFor(Duration.ofSeconds(1));
     eastSite.killNodes();
     west.failOverByForce();
     west.startWorkflow("later");

@@ -1,9 +1,15 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.awaitEnd;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.countSignals;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.createBatch;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.createSignalRequest;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.describeBatch;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.startBatch;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.stopBatch;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_FAILED;
-import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,11 +20,8 @@ import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
-import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
-import io.temporal.api.workflowservice.v1.StopBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
@@ -72,7 +75,7 @@ final class BatchScenarioTest {
             .setMaxOperationsPerSecond(3));
 
     assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
-    assertThat(countSignals(client)).containsOnly(1L);
+    assertThat(listSignalCounts(client)).containsOnly(1L);
   }
 
   @Test
@@ -88,7 +91,7 @@ final class BatchScenarioTest {
 
     assertThat(describeBatch(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
     limitCallRate(scenario, "");
-    assertThat(countSignals(client)).containsOnly(1L);
+    assertThat(listSignalCounts(client)).containsOnly(1L);
   }
 
   @Test
@@ -110,7 +113,7 @@ final class BatchScenarioTest {
 
     limitCallRate(scenario, "");
     assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
-    assertThat(countSignals(client)).containsOnly(1L);
+    assertThat(listSignalCounts(client)).containsOnly(1L);
   }
 
   @Test
@@ -153,40 +156,6 @@ final class BatchScenarioTest {
   }
 
   @Test
-  void strandedBatchThatIsRepeatedAtTheNewSiteSignalsOnce() {
-    Scenario scenario = startWorkflows(SMALL);
-    SimulatedSite east = scenario.getSite("east");
-    ScenarioClient west = scenario.getSite("west").getClient();
-    scenario.awaitReplication();
-    east.holdReplication();
-    startBatch(east.getClient(), createSignalRequest());
-    awaitEnd(east.getClient());
-
-    west.failOverByForce();
-    startBatch(west, createSignalRequest());
-    awaitEnd(west);
-    scenario.finish();
-
-    assertThat(countSignals(west)).containsOnly(1L);
-  }
-
-  @Test
-  void repeatAfterAFailoverIsRefusedOnceTheStrandedBatchHasArrived() {
-    Scenario scenario = startWorkflows(SMALL);
-    SimulatedSite east = scenario.getSite("east");
-    ScenarioClient west = scenario.getSite("west").getClient();
-    scenario.awaitReplication();
-    east.holdReplication();
-    startBatch(east.getClient(), createSignalRequest());
-    awaitEnd(east.getClient());
-    west.failOverByForce();
-    scenario.finish();
-
-    assertThatThrownBy(() -> startBatch(west, createSignalRequest()))
-        .hasMessageContaining("has already run");
-  }
-
-  @Test
   void reusedJobIdSignalsAgainAlsoAfterTheTombstoneRetention() {
     Scenario scenario =
         startWorkflows(
@@ -202,7 +171,7 @@ final class BatchScenarioTest {
       scenario.runFor(Duration.ofMinutes(5));
     }
 
-    assertThat(countSignals(client)).containsOnly(4L);
+    assertThat(listSignalCounts(client)).containsOnly(4L);
   }
 
   @Test
@@ -216,31 +185,7 @@ final class BatchScenarioTest {
         .hasMessageContaining("has already run");
 
     scenario.runFor(Duration.ofSeconds(5));
-    assertThat(countSignals(client)).containsOnly(1L);
-  }
-
-  @Test
-  void strandedStopEndsTheBatchWhenItArrives() {
-    Scenario scenario = startWorkflows(SMALL);
-    SimulatedSite east = scenario.getSite("east");
-    ScenarioClient west = scenario.getSite("west").getClient();
-    startBatch(east.getClient(), createSignalRequest().setMaxOperationsPerSecond(0.1f));
-    scenario.runFor(Duration.ofSeconds(2));
-    NetworkFault hold = east.holdReplication();
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getStopBatchOperationMethod(),
-            StopBatchOperationRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setJobId(JOB_ID)
-                .build());
-
-    west.failOverByForce();
-    scenario.runFor(Duration.ofSeconds(15));
-    hold.heal();
-    scenario.runFor(Duration.ofSeconds(15));
-
-    assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_FAILED);
+    assertThat(listSignalCounts(client)).containsOnly(1L);
   }
 
   @ParameterizedTest
@@ -269,7 +214,7 @@ final class BatchScenarioTest {
         client, createSignalRequest().setVisibilityQuery(query).setMaxOperationsPerSecond(1));
 
     assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
-    assertThat(countSignals(client)).containsOnly(1L);
+    assertThat(listSignalCounts(client)).containsOnly(1L);
   }
 
   @Test
@@ -288,7 +233,7 @@ final class BatchScenarioTest {
     client.startWorkflow(WORKFLOW_IDS.getLast(), new Step.AwaitSignal("arrived"));
 
     assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size() - 1);
-    assertThat(countSignals(client)).endsWith(1L, 0L);
+    assertThat(listSignalCounts(client)).endsWith(1L, 0L);
   }
 
   @Test
@@ -324,16 +269,10 @@ final class BatchScenarioTest {
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
     scenario.runFor(Duration.ofMillis(2_500));
 
-    var stopMethod = WorkflowServiceGrpc.getStopBatchOperationMethod();
-    var stop =
-        StopBatchOperationRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setJobId(JOB_ID)
-            .build();
-    client.call(stopMethod, stop);
+    stopBatch(client);
     scenario.runFor(Duration.ofSeconds(20));
 
-    assertThatThrownBy(() -> client.call(stopMethod, stop)).hasMessageContaining("already ended");
+    assertThatThrownBy(() -> stopBatch(client)).hasMessageContaining("already ended");
     assertThat(awaitEnd(client).getState()).isEqualTo(BATCH_OPERATION_STATE_FAILED);
     assertThat(WORKFLOW_IDS)
         .filteredOn(id -> client.describeRun(id, "").getWorkflowExecutionInfo().hasCloseTime())
@@ -390,22 +329,7 @@ final class BatchScenarioTest {
   }
 
   private static StartBatchOperationRequest.Builder createRequest() {
-    return StartBatchOperationRequest.newBuilder()
-        .setNamespace(Scenario.NAMESPACE)
-        .setJobId(JOB_ID)
-        .setReason("test")
-        .setVisibilityQuery("ExecutionStatus = 'Running'");
-  }
-
-  private static StartBatchOperationRequest.Builder createSignalRequest() {
-    StartBatchOperationRequest.Builder request = createRequest();
-    request.getSignalOperationBuilder().setSignal("recalled");
-    return request;
-  }
-
-  private static void startBatch(
-      ScenarioClient client, StartBatchOperationRequest.Builder request) {
-    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    return createBatch("ExecutionStatus = 'Running'");
   }
 
   private static void startContinuingWorkflow(ScenarioClient client, String workflowId) {
@@ -420,34 +344,7 @@ final class BatchScenarioTest {
     RateLimits.setLimit(scenario, "anabranch.max-calls-per-second-per-node", callsPerSecond);
   }
 
-  /** Returns, for each workflow ID, the number of signals in all of its runs. */
-  private static List<Long> countSignals(ScenarioClient client) {
-    List<WorkflowExecutionInfo> runs = client.listRuns();
-    return WORKFLOW_IDS.stream()
-        .map(
-            workflowId ->
-                runs.stream()
-                    .map(WorkflowExecutionInfo::getExecution)
-                    .filter(run -> run.getWorkflowId().equals(workflowId))
-                    .flatMap(run -> client.getHistory(workflowId, run.getRunId()).stream())
-                    .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
-                    .count())
-        .toList();
-  }
-
-  private static DescribeBatchOperationResponse describeBatch(ScenarioClient client) {
-    return client.call(
-        WorkflowServiceGrpc.getDescribeBatchOperationMethod(),
-        DescribeBatchOperationRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setJobId(JOB_ID)
-            .build());
-  }
-
-  private static DescribeBatchOperationResponse awaitEnd(ScenarioClient client) {
-    return client.pollUntil(
-        "the end of the batch",
-        () -> describeBatch(client),
-        batch -> batch.getState() != BATCH_OPERATION_STATE_RUNNING);
+  private static List<Long> listSignalCounts(ScenarioClient client) {
+    return WORKFLOW_IDS.stream().map(workflowId -> countSignals(client, workflowId)).toList();
   }
 }

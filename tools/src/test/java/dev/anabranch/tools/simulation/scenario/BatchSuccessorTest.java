@@ -1,5 +1,8 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.awaitEnd;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.countSignals;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.createBatch;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,10 +12,8 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.worker.Step;
-import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** Which runs a batch selects in a chain that continues after the batch's cutoff. */
 final class BatchSuccessorTest {
-  private static final String JOB_ID = "recall";
+
   private static final String CALL_RATE_KEY = "anabranch.max-calls-per-second-per-node";
   private static final ScenarioOptions OPTIONS = SMALL.withSites(List.of("east"));
   private static final ScenarioOptions SHORT_RETENTION =
@@ -37,7 +38,7 @@ final class BatchSuccessorTest {
   void repeatedPageSignalsEachWorkflowOnceAtFormatVersion3() {
     Scenario scenario = startAtFormatVersion3();
     ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("recalled"));
-    StartBatchOperationRequest.Builder request = createRequest("ExecutionStatus = 'Running'");
+    StartBatchOperationRequest.Builder request = createBatch("ExecutionStatus = 'Running'");
     request.getSignalOperationBuilder().setSignal("recalled");
     RateLimits.setLimit(scenario, CALL_RATE_KEY, "4");
 
@@ -54,7 +55,7 @@ final class BatchSuccessorTest {
     Scenario scenario = startAtFormatVersion3();
     ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("recalled"));
     scenario.runFor(Duration.ofSeconds(1));
-    StartBatchOperationRequest.Builder request = createRequest("ExecutionStatus = 'Running'");
+    StartBatchOperationRequest.Builder request = createBatch("ExecutionStatus = 'Running'");
     request.getResetOperationBuilder().getOptionsBuilder().getFirstWorkflowTaskBuilder();
     RateLimits.setLimit(scenario, CALL_RATE_KEY, "4");
 
@@ -71,7 +72,7 @@ final class BatchSuccessorTest {
     Scenario scenario = Scenario.start(OPTIONS);
     ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("never"));
     StartBatchOperationRequest.Builder request =
-        createRequest("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(1);
+        createBatch("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(1);
     request.getSignalOperationBuilder().setSignal("recalled");
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
     scenario.runFor(Duration.ofMillis(1_500));
@@ -89,7 +90,7 @@ final class BatchSuccessorTest {
     Scenario scenario = startAtFormatVersion3();
     ScenarioClient client = startWorkflows(scenario, new Step.Sleep(Duration.ofSeconds(4)));
     StartBatchOperationRequest.Builder request =
-        createRequest("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(1);
+        createBatch("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(1);
     request.getSignalOperationBuilder().setSignal("recalled");
 
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
@@ -103,7 +104,7 @@ final class BatchSuccessorTest {
     Scenario scenario = Scenario.start(OPTIONS);
     ScenarioClient client = startWorkflows(scenario, new Step.Sleep(Duration.ofSeconds(4)));
     StartBatchOperationRequest.Builder request =
-        createRequest("WorkflowId STARTS_WITH 'shipment-'").setMaxOperationsPerSecond(1);
+        createBatch("WorkflowId STARTS_WITH 'shipment-'").setMaxOperationsPerSecond(1);
     request.getDeletionOperationBuilder();
 
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
@@ -166,9 +167,22 @@ final class BatchSuccessorTest {
     assertThat(awaitCompletion(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
   }
 
+  @Test
+  void batchSparesALaterChainWhoseFirstRunHasExpired() {
+    Scenario scenario = Scenario.start(SHORT_RETENTION);
+    ScenarioClient client = startWorkflows(scenario, new Step.AwaitSignal("never"));
+    startSlowSignalBatch(client);
+    scenario.runFor(Duration.ofSeconds(1));
+
+    client.startWorkflow("later", new Step.ContinueAsNew(), new Step.AwaitSignal("never"));
+
+    assertThat(awaitCompletion(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
+    assertThat(countSignals(client, "later")).isZero();
+  }
+
   private static void startSlowSignalBatch(ScenarioClient client) {
     StartBatchOperationRequest.Builder request =
-        createRequest("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(0.2f);
+        createBatch("ExecutionStatus = 'Running'").setMaxOperationsPerSecond(0.2f);
     request.getSignalOperationBuilder().setSignal("recalled");
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
   }
@@ -189,32 +203,9 @@ final class BatchSuccessorTest {
     return client;
   }
 
-  private static StartBatchOperationRequest.Builder createRequest(String query) {
-    return StartBatchOperationRequest.newBuilder()
-        .setNamespace(Scenario.NAMESPACE)
-        .setJobId(JOB_ID)
-        .setReason("test")
-        .setVisibilityQuery(query);
-  }
-
   private static DescribeBatchOperationResponse awaitCompletion(ScenarioClient client) {
-    DescribeBatchOperationRequest request =
-        DescribeBatchOperationRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setJobId(JOB_ID)
-            .build();
-    return client.pollUntil(
-        "the completion of the batch",
-        () -> client.call(WorkflowServiceGrpc.getDescribeBatchOperationMethod(), request),
-        batch -> batch.getState() == BATCH_OPERATION_STATE_COMPLETED);
-  }
-
-  private static long countSignals(ScenarioClient client, String workflowId) {
-    return client.listRuns().stream()
-        .map(WorkflowExecutionInfo::getExecution)
-        .filter(run -> run.getWorkflowId().equals(workflowId))
-        .flatMap(run -> client.getHistory(workflowId, run.getRunId()).stream())
-        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
-        .count();
+    DescribeBatchOperationResponse batch = awaitEnd(client);
+    assertThat(batch.getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    return batch;
   }
 }

@@ -16,8 +16,9 @@ import io.temporal.api.schedule.v1.Schedule;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The old site of a forced failover can have spent the last actions on any time that was due. */
+/** A schedule with limited actions takes exactly that many through a forced failover. */
 final class ScheduleLimitFailoverTest {
   private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT);
   private final SimulatedSite east = scenario.getSite("east");
@@ -68,8 +69,8 @@ final class ScheduleLimitFailoverTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "2, 0"})
-  void lastActionWaitsForTheOldSiteOnlyIfSeveralTimesWereDue(int dueCount, int earlyActionCount) {
+  @ValueSource(ints = {1, 2})
+  void lastActionStartsWithoutTheOldSite(int dueCount) {
     Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
     schedule.getSpecBuilder().getIntervalBuilder(0).setInterval(Durations.fromMinutes(1));
     createSchedule(scenario, limitActions(schedule, 1));
@@ -79,7 +80,7 @@ final class ScheduleLimitFailoverTest {
 
     west.failOverByForce();
     scenario.runFor(Duration.ofSeconds(5));
-    assertThat(describeSchedule(west).getInfo().getActionCount()).isEqualTo(earlyActionCount);
+    assertThat(describeSchedule(west).getInfo().getActionCount()).isOne();
     east.startNodes();
     scenario.runFor(Duration.ofSeconds(25));
 

@@ -13,13 +13,10 @@ import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.describeSche
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.limitActions;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.listRuns;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.updateSchedule;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,7 +26,6 @@ import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
-import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
@@ -43,7 +39,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ScheduleScenarioTest {
-  private static final String SCHEDULE_WORKFLOW_ID = "temporal-sys-scheduler:" + SCHEDULE_ID;
+
   private static final int PARTITION_COUNT = 3;
   private static final ScenarioOptions ONE_SITE = SMALL.withSites(List.of("east"));
 
@@ -77,71 +73,6 @@ final class ScheduleScenarioTest {
     assertThat(
             scenario.getLedger().getTree("temporal-sys-scheduler:nightly").getLosingTransitions())
         .isNotEmpty();
-  }
-
-  @Test
-  void workflowOfALostTriggerIsTerminatedIfAnotherIsRunning() {
-    Scenario scenario = Scenario.start(SMALL);
-    ScenarioClient west = loseTriggerToAnother(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
-
-    assertThat(listRuns(scenario, west))
-        .extracting(WorkflowExecutionInfo::getStatus)
-        .containsExactlyInAnyOrder(
-            WORKFLOW_EXECUTION_STATUS_RUNNING, WORKFLOW_EXECUTION_STATUS_TERMINATED);
-    scenario.finish();
-  }
-
-  @Test
-  void workflowOfALostTriggerWaitsInTheBuffer() {
-    Scenario scenario = Scenario.start(SMALL);
-    ScenarioClient west = loseTriggerToAnother(scenario, SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
-    scenario.getSite("west").startWorker();
-    scenario.runFor(Duration.ofSeconds(15));
-
-    List<WorkflowExecutionInfo> runs = listRuns(scenario, west);
-    assertThat(runs)
-        .extracting(WorkflowExecutionInfo::getStatus)
-        .containsExactly(WORKFLOW_EXECUTION_STATUS_COMPLETED, WORKFLOW_EXECUTION_STATUS_COMPLETED);
-    long gapMillis =
-        Durations.toMillis(
-            Timestamps.between(runs.getFirst().getCloseTime(), runs.getLast().getCloseTime()));
-    assertThat(Math.abs(gapMillis)).isGreaterThanOrEqualTo(3_000);
-    scenario.finish();
-  }
-
-  @Test
-  void actionStartsAgainIfALosingBranchTerminatedItsOrphan() {
-    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
-    ScenarioClient east = scenario.getSite("east").getClient();
-    ScenarioClient west = scenario.getSite("west").getClient();
-    scenario.runFor(Duration.ofSeconds(15));
-    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
-    PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
-    Instant time = chooseTimeOfAnotherLeader(leaders);
-    west.failOverGracefully();
-    scenario.awaitReplication();
-    NetworkFault hold = scenario.getSite("west").holdReplication();
-    patchSchedule(west, createTrigger(time));
-    scenario.runFor(Duration.ofSeconds(2));
-    east.failOverByForce();
-    patchSchedule(east, createTrigger());
-    hold.heal();
-    scenario.runFor(Duration.ofSeconds(10));
-    hold = leaders.holdReplicationOf(SCHEDULE_WORKFLOW_ID);
-    deleteSchedule(east);
-    east.awaitEvents("shipment-" + time, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
-    scenario.runFor(Duration.ofSeconds(2));
-    west.failOverByForce();
-    // A later update keeps the stranded deletion from being re-injected.
-    updateSchedule(west, schedule -> schedule.getStateBuilder().setNotes("rival"));
-    hold.heal();
-
-    scenario.getSite("west").startWorker();
-    scenario.runFor(Duration.ofSeconds(30));
-
-    assertThat(west.describeRun("shipment-" + time, "").getWorkflowExecutionInfo().getStatus())
-        .isEqualTo(WORKFLOW_EXECUTION_STATUS_COMPLETED);
-    scenario.finish();
   }
 
   @Test
@@ -371,22 +302,5 @@ final class ScheduleScenarioTest {
                     WorkflowServiceGrpc.getUpdateScheduleMethod(),
                     update.setRequestId("second").build()))
         .hasMessageContaining("conflict token");
-  }
-
-  /** Triggers the schedule on two branches, and returns the client of the winning site. */
-  private static ScenarioClient loseTriggerToAnother(
-      Scenario scenario, ScheduleOverlapPolicy policy) {
-    SimulatedSite east = scenario.getSite("east");
-    ScenarioClient west = scenario.getSite("west").getClient();
-    createPausedSchedule(scenario, policy);
-    NetworkFault hold = east.holdReplication();
-    patchSchedule(east.getClient(), createTrigger());
-    scenario.runFor(Duration.ofSeconds(2));
-    west.failOverByForce();
-    patchSchedule(west, createTrigger());
-    scenario.runFor(Duration.ofSeconds(2));
-    hold.heal();
-    scenario.runFor(Duration.ofSeconds(10));
-    return west;
   }
 }

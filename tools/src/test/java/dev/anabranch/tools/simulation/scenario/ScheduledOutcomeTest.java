@@ -102,9 +102,13 @@ final class ScheduledOutcomeTest {
     Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
     schedule.getPoliciesBuilder().setCatchupWindow(Durations.fromSeconds(10));
     setScript(scenario, schedule);
+    createSchedule(scenario, schedule);
+    east.pollUntil(
+        "the first action",
+        () -> describeSchedule(east).getInfo().getActionCount(),
+        count -> count == 1);
     NetworkFault hold = scenario.getSite("east").holdReplication();
     scenario.getSite("east").startWorker();
-    createSchedule(scenario, schedule);
     scenario.runFor(Duration.ofSeconds(40));
     assertThat(east.listRuns()).hasSize(1);
 

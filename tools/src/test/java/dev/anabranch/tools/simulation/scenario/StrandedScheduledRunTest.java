@@ -1,21 +1,18 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.updateSchedule;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
-import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,42 +25,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A schedule and its workflow are in different partitions, whose tails arrive separately. */
 final class StrandedScheduledRunTest {
   private static final int PARTITION_COUNT = 3;
-  private static final String SCHEDULE_WORKFLOW_ID = "temporal-sys-scheduler:" + SCHEDULE_ID;
 
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
   private final ScenarioClient west = scenario.getSite("west").getClient();
   private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void workflowWaitsForTheTailOfItsSchedule(boolean hasRival) {
-    scenario.runFor(Duration.ofSeconds(15));
-    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
-    Instant time = chooseTimeOfAnotherLeader(leaders);
-    String workflowId = "shipment-" + time;
-    NetworkFault workflowHold = leaders.holdReplicationOf(workflowId);
-    NetworkFault scheduleHold = leaders.holdReplicationOf(SCHEDULE_WORKFLOW_ID);
-    patchSchedule(scenario.getSite("east").getClient(), createTrigger(time));
-    scenario.runFor(Duration.ofSeconds(2));
-    west.failOverByForce();
-    scenario.getSite("west").startWorker();
-
-    workflowHold.heal();
-    scenario.runFor(Duration.ofSeconds(10));
-    assertThat(west.getHistory(workflowId, "")).hasSize(2);
-    if (hasRival) {
-      patchSchedule(west, createTrigger());
-      scenario.runFor(Duration.ofMillis(500));
-    }
-    scheduleHold.heal();
-    scenario.runFor(Duration.ofSeconds(15));
-
-    assertThat(west.describeRun(workflowId, "").getWorkflowExecutionInfo().getStatus())
-        .isEqualTo(
-            hasRival ? WORKFLOW_EXECUTION_STATUS_TERMINATED : WORKFLOW_EXECUTION_STATUS_COMPLETED);
-    scenario.finish();
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -157,12 +123,15 @@ final class StrandedScheduledRunTest {
         .orElseThrow();
   }
 
-  private static void deleteWorkflow(ScenarioClient east, Instant time) {
-    east.call(
-        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
-        DeleteWorkflowExecutionRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setWorkflowExecution(RequestFactory.createExecution("shipment-" + time, ""))
-            .build());
+  /** Its answer would wait for the replication that the test holds. */
+  private void deleteWorkflow(ScenarioClient east, Instant time) {
+    east.getChannel()
+        .sendCall(
+            WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createDelete(RequestFactory.createExecution("shipment-" + time, "")),
+            ApiChannel.CALL_TIMEOUT);
+    scenario.runFor(Duration.ofMillis(100));
   }
 }
