@@ -1,165 +1,164 @@
 package dev.anabranch.engine.reconciliation;
 
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DISCARDED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChainOrigins;
-import dev.anabranch.engine.child.ChildResults;
-import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.run.CancelHandler;
+import dev.anabranch.engine.message.LostMessages;
 import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StopMarkers;
-import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.signal.RefusedSignals;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.RollbackTermination;
-import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
-import dev.anabranch.engine.update.UpdateHandler;
-import dev.anabranch.engine.update.Updates;
-import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.update.v1.Request;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Accounts on the winning branch for an input that only losing branches have (R7).
  *
  * <p>Every call appends exactly one record with the input's ID, and no limit applies. A signal goes
- * to the open run of the workflow ID. Any other input goes only to the chain of runs that first
- * accepted it.
+ * to the open run of the workflow ID. A control operation is only recorded.
  */
 public final class ReinjectionHandler {
   private static final String REOPEN_REASON = "A signal accepted before a failover has arrived.";
 
   private ReinjectionHandler() {}
 
-  /**
-   * Returns whether {@link #reinjectInput} may reopen the run, for which it needs the run's
-   * history.
-   */
-  public static boolean requiresHistory(Decision decision, WorkflowInput input) {
-    WorkflowState state = decision.getState();
-    RunState run = state.getRun();
-    return input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
-        && !StopMarkers.isStoppedAfter(state, input.getReceipt().getOriginId())
+  /** Returns whether {@link #reinjectInput} reopens the run, for which it needs its history. */
+  public static boolean reopensRun(Decision decision, WorkflowInput input) {
+    RunState run = decision.getRun();
+    return isSignal(input)
         && !decision.getContext().settings().getKeepRunsClosed()
         && canReopen(run)
-        && ResetHandler.isResettable(run);
+        && ResetHandler.isResettable(run)
+        && !StopMarkers.isStoppedAfter(decision.getState(), input.getReceipt().getOriginId())
+        && !startsChain(decision, input);
   }
 
   /** Like a parent, a schedule has acted on the close of its workflow, which is therefore final. */
-  public static boolean canReopen(RunState run) {
-    return run.getReopenable() && !ChainOrigins.isScheduledChain(run);
+  private static boolean canReopen(RunState run) {
+    return run.getReopenable()
+        && !ChainOrigins.isScheduledChain(run)
+        && run.getInputsAfterCloseList().stream()
+            .map(WorkflowInput::getEvent)
+            .noneMatch(StopMarkers::isStop);
   }
 
   /**
    * Returns whether {@code occurrence}, the last on the winning branch, accounts for {@code input}.
-   * The retry of a cancel that found its run closed does not replace an attempt that had an effect.
-   * Nor does a dropped attempt replace its retry, which can have reached another chain.
+   * A discarded attempt does not cover another one that can have been acknowledged.
    */
   public static boolean isAccountedFor(WorkflowInput input, @Nullable InputOccurrence occurrence) {
     if (occurrence == null) {
       return false;
     }
-    if (occurrence.hasRefusedOriginId()
-        && TransitionIds.isAfter(
-            input.getReceipt().getOriginId(), occurrence.getRefusedOriginId())) {
-      return false;
-    }
-    boolean foundClosedRun =
-        InputIds.isCancel(input.getReceipt().getInputId())
-            && occurrence.getDisposition() == INPUT_DISPOSITION_REFUSED
-            && !occurrence.getReinjected();
-    return !foundClosedRun || input.getReceipt().getFoundClosedRun();
-  }
-
-  /** Returns the other IDs under which the chain of {@code run} can have {@code input}. */
-  public static List<String> listAliases(RunState run, WorkflowInput input) {
-    Request update = Updates.findRequest(input.getEvent());
-    return update == null || !InputIds.isForRun(input.getReceipt(), run)
-        ? List.of()
-        : Updates.listInputIds(run, update.getMeta().getUpdateId());
+    InputReceipt receipt = input.getReceipt();
+    return occurrence.getDisposition() != INPUT_DISPOSITION_DISCARDED
+        || (receipt.getAwaitedConfirmation()
+            && !TransitionIds.isAfter(receipt.getOriginId(), occurrence.getRefusedOriginId()));
   }
 
   /**
-   * Accounts for an update that a client has repeated after a reset or a second start, which gave
-   * it another input ID. Returns false and appends nothing for any other input.
-   *
-   * @param inputs has the {@link #listAliases} of the run before {@code decision}
+   * Returns the other key under which the request table can have the answer to a retry of {@code
+   * input}: the refusal of a signal, or the result of a start or a reset.
    */
-  public static boolean tryRecordAsAccepted(
-      Decision decision, WorkflowInput input, InputIndex inputs) {
-    Request update = Updates.findRequest(input.getEvent());
-    RunState run = decision.getParentState().getRun();
-    if (update == null || !InputIds.isForRun(input.getReceipt(), run)) {
-      return false;
-    }
-    String updateId = update.getMeta().getUpdateId();
-    if (!Updates.hasAccepted(run, updateId)
-        && Updates.findDelivery(run, updateId, inputs) == null) {
-      return false;
-    }
-    decision.appendRecord(
-        TransitionRecord.newBuilder()
-            .setUndeliveredEvent(input.getEvent())
-            .setInput(copyReceipt(input).toBuilder().clearOriginId()));
-    return true;
+  public static Optional<String> findAnswerId(WorkflowInput input) {
+    String inputId = input.getReceipt().getInputId();
+    return isClientSignal(input)
+        ? Optional.of(RefusedSignals.getRefusalId(inputId))
+        : InputIds.findStartRequestId(inputId).map(InputIds::forStart);
   }
 
   /**
-   * Reopens the run ahead of the signal {@code input} if updates have found it closed, so that the
-   * signal can wait for them. Appends nothing otherwise.
-   *
-   * @param history as for {@link #reinjectInput}
+   * Returns whether {@code request} is valid and leaves no open run to take the pending inputs.
+   * Appends nothing.
    */
-  public static void reopenForEarlierUpdates(
-      Decision decision, WorkflowInput input, List<HistoryEvent> history) {
-    if (requiresHistory(decision, input)
-        && !startsChain(decision, input)
-        && hasUpdate(decision.getRun().getInputsAfterCloseList())) {
-      reopenRun(decision, input, history);
-    }
+  public static boolean closesChain(
+      Decision decision, TaskToken token, RespondWorkflowTaskCompletedRequest request) {
+    int recordCount = decision.getRecordCount();
+    boolean closesChain =
+        WorkflowTaskCompletionHandler.handleCompletion(decision, token, request).rejection() == null
+            && !decision.hasOpenRun();
+    decision.truncateRecords(recordCount);
+    return closesChain;
   }
 
   /**
-   * Delivers {@code input} if a run can receive it, and records it as late or refused otherwise.
+   * Delivers {@code input} if it is a signal that a run can receive, and records what has become of
+   * it otherwise.
    *
-   * @param history all events of the current run if {@link #requiresHistory}, otherwise ignored
+   * @param inputs has the {@link #findAnswerId} of {@code input}
+   * @param history all events of the current run if {@link #reopensRun}, otherwise ignored
+   * @param lossVersion confirmed transitions of earlier failover versions can have been lost
    */
   public static InputDisposition reinjectInput(
-      Decision decision, WorkflowInput input, List<HistoryEvent> history) {
-    WorkflowTaskFailures.replaceTaskOfEarlierVersion(
-        decision, input.getReceipt().getOriginId().getFailoverVersion());
-    boolean isSignal = input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
-    if (isSignal ? deliverSignal(decision, input, history) : deliverOtherInput(decision, input)) {
-      return INPUT_DISPOSITION_DELIVERED;
+      Decision decision,
+      WorkflowInput input,
+      InputIndex inputs,
+      List<HistoryEvent> history,
+      long lossVersion) {
+    InputReceipt receipt = input.getReceipt();
+    long originVersion = receipt.getOriginId().getFailoverVersion();
+    if (receipt.getDisposition() == INPUT_DISPOSITION_DISCARDED
+        || (receipt.getAwaitedConfirmation()
+            && originVersion >= lossVersion
+            && !isClientSignal(input))) {
+      return LostOperations.recordUnacknowledged(decision, input);
     }
-    return recordUndelivered(decision, input);
+    if (!isSignal(input) && !InputIds.isBetweenWorkflows(receipt.getInputId())) {
+      return LostOperations.recordAcknowledged(decision, input, inputs);
+    }
+    if (isClientSignal(input)
+        && RefusedSignals.isRefusedAfter(
+            findAnswerId(input).map(inputs::findInput).orElse(null), receipt.getOriginId())) {
+      return recordUndelivered(decision, input, INPUT_DISPOSITION_LATE);
+    }
+    WorkflowTaskFailures.replaceTaskOfEarlierVersion(decision, originVersion);
+    if (isSignal(input)) {
+      return deliverSignal(decision, input, history)
+          ? INPUT_DISPOSITION_DELIVERED
+          : recordUndelivered(decision, input, INPUT_DISPOSITION_LATE);
+    }
+    return LostMessages.reinjectMessage(decision, input, copyReceipt(input))
+        ? INPUT_DISPOSITION_DELIVERED
+        : recordUndelivered(decision, input, INPUT_DISPOSITION_REFUSED);
   }
 
-  /** Records {@code input} as late if it is a signal, and as refused otherwise. */
-  public static InputDisposition recordUndelivered(Decision decision, WorkflowInput input) {
-    InputDisposition disposition =
-        input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
-            ? INPUT_DISPOSITION_LATE
-            : INPUT_DISPOSITION_REFUSED;
+  /** The signal of a request that terminates the open run is part of a control operation. */
+  private static boolean isSignal(WorkflowInput input) {
+    return input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
+        && !StartHandler.terminatesOpenRun(input.getReceipt().getStart());
+  }
+
+  private static boolean isClientSignal(WorkflowInput input) {
+    return isSignal(input) && !InputIds.isBetweenWorkflows(input.getReceipt().getInputId());
+  }
+
+  /** Appends a record of {@code input} that changes no run, and returns {@code disposition}. */
+  static InputDisposition recordUndelivered(
+      Decision decision, WorkflowInput input, InputDisposition disposition) {
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setUndeliveredEvent(input.getEvent())
@@ -198,8 +197,8 @@ public final class ReinjectionHandler {
     if (!wasRunOpen) {
       if (startsChain(decision, input)) {
         StartHandler.beginChain(decision, input.getReceipt().getStart());
-      } else if (requiresHistory(decision, input)) {
-        reopenRun(decision, input, history);
+      } else if (reopensRun(decision, input)) {
+        ResetHandler.reopenRun(decision, history, REOPEN_REASON);
       } else {
         return false;
       }
@@ -226,69 +225,6 @@ public final class ReinjectionHandler {
         && StartHandler.findConflict(decision, receipt.getStart()) == null;
   }
 
-  private static void reopenRun(
-      Decision decision, WorkflowInput signal, List<HistoryEvent> history) {
-    List<WorkflowInput> earlierInputs = decision.getRun().getInputsAfterCloseList();
-    ResetHandler.reopenRun(decision, history, REOPEN_REASON);
-    if (hasUpdate(earlierInputs)) {
-      // The task that repeats the last one must not be speculative.
-      WorkflowTaskScheduler.notifyWorkflow(decision);
-    }
-    earlierInputs.stream()
-        .filter(earlier -> !isObsoleteExternalCancel(earlier.getReceipt(), signal))
-        .forEach(earlier -> deliverOtherInput(decision, earlier));
-  }
-
-  /**
-   * Returns whether {@code receipt} is of a workflow's cancellation that found the run closed
-   * before an open run accepted {@code signal}. A reset or a start lies between the two.
-   */
-  private static boolean isObsoleteExternalCancel(InputReceipt receipt, WorkflowInput signal) {
-    return receipt.getFoundClosedRun()
-        && !InputIds.isChainRequest(receipt.getInputId())
-        && TransitionIds.isAfter(signal.getReceipt().getOriginId(), receipt.getOriginId());
-  }
-
-  private static boolean hasUpdate(List<WorkflowInput> inputs) {
-    return inputs.stream().anyMatch(input -> Updates.findRequest(input.getEvent()) != null);
-  }
-
-  private static boolean deliverOtherInput(Decision decision, WorkflowInput input) {
-    HistoryEvent event = input.getEvent();
-    InputReceipt receipt = copyReceipt(input);
-    if (event.hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
-      Orphans.recordOrphan(decision, input);
-      return false;
-    }
-    if (event.hasWorkflowExecutionStartedEventAttributes()) {
-      ChildResults.reportLostChild(decision, event.getWorkflowExecutionStartedEventAttributes());
-      return false;
-    }
-    if (!receipt.getChildMessageId().isEmpty()) {
-      return ChildResults.deliverResult(decision, event, receipt);
-    }
-    RunState run = decision.getRun();
-    if (!Runs.isOpen(run) || !InputIds.isForRun(input.getReceipt(), run)) {
-      return false;
-    }
-    Request updateRequest = Updates.findRequest(event);
-    if (updateRequest != null) {
-      return UpdateHandler.reinjectUpdate(decision, updateRequest, receipt);
-    }
-    if (event.hasWorkflowExecutionTerminatedEventAttributes()) {
-      TerminateHandler.deliverTermination(decision, copyEvent(decision, input), receipt);
-      return true;
-    }
-    if (OverrideHandler.isOverrideChange(event)) {
-      return OverrideHandler.reinjectChange(decision, copyEvent(decision, input), receipt);
-    }
-    if (!CancelHandler.isCancelable(run)) {
-      return false;
-    }
-    CancelHandler.deliverCancel(decision, copyEvent(decision, input), receipt);
-    return true;
-  }
-
   private static HistoryEvent.Builder copyEvent(Decision decision, WorkflowInput input) {
     return decision.stampEvent(input.getEvent().toBuilder().clearEventId());
   }
@@ -298,6 +234,7 @@ public final class ReinjectionHandler {
         .clearDisposition()
         .clearOrphanStartId()
         .clearFoundClosedRun()
+        .clearAwaitedConfirmation()
         .clearRunId()
         .build();
   }

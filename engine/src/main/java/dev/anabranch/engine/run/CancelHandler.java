@@ -58,7 +58,10 @@ public final class CancelHandler {
     return RollbackTermination.LOST_START.matchesEvent(run.getCloseEvent());
   }
 
-  /** The request takes effect if the close of {@code run} rolls back, or if a signal reopens it. */
+  /**
+   * Records {@code request}, so that no signal reopens {@code run} and no retry cancels a later
+   * one.
+   */
   public static void recordCancelOfClosedRun(
       Decision decision, RequestCancelWorkflowExecutionRequest request, RunState run) {
     InputReceipt.Builder receipt =

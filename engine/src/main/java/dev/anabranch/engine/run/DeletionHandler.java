@@ -7,6 +7,7 @@ import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.RunDeleted;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.history.v1.HistoryEvent;
 
 /** Records the deletion of a run, after which the partition frees its history. */
 public final class DeletionHandler {
@@ -26,11 +27,16 @@ public final class DeletionHandler {
     }
   }
 
+  /** Returns whether {@link #beginDeletion} has written {@code event}. */
+  public static boolean beginsDeletion(HistoryEvent event) {
+    var termination = event.getWorkflowExecutionTerminatedEventAttributes();
+    return termination.getReason().equals(TERMINATION_REASON)
+        && termination.getIdentity().equals(Runs.SERVER_IDENTITY);
+  }
+
   /** Returns when the deletion that has terminated {@code run} is completed, if there is one. */
   public static long getDeadlineMillis(RunState run) {
-    var termination = run.getCloseEvent().getWorkflowExecutionTerminatedEventAttributes();
-    return termination.getReason().equals(TERMINATION_REASON)
-            && termination.getIdentity().equals(Runs.SERVER_IDENTITY)
+    return beginsDeletion(run.getCloseEvent())
         ? Times.toMillis(run.getCloseEvent().getEventTime()) + COMPLETION_DELAY_MILLIS
         : Deadlines.NONE;
   }

@@ -82,7 +82,6 @@ public final class RunApplier {
           .clearCompletedInputs()
           .clearSalvagedInputs()
           .clearEvictedResultBound()
-          .clearOverrideOriginId()
           .setDeletedRunId(deleted.getRunId());
     }
   }

@@ -2,11 +2,13 @@ package dev.anabranch.engine.run;
 
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowStopped;
+import io.temporal.api.history.v1.HistoryEvent;
 
 /**
  * Orders a termination, cancellation or deletion against the signals that a failover has stranded.
@@ -31,5 +33,19 @@ public final class StopMarkers {
   /** Returns whether the workflow ID was stopped after the transition {@code originId}. */
   public static boolean isStoppedAfter(WorkflowState state, TransitionId originId) {
     return TransitionIds.isAfter(state.getStopId(), originId);
+  }
+
+  /** Keeps a run closed that a cancellation or termination has found closed, without a marker. */
+  public static void applyUndelivered(WorkflowState.Builder state, TransitionRecord record) {
+    if (state.getRunOrBuilder().getReopenable()
+        && isStop(record.getUndeliveredEvent())
+        && InputIds.isForRun(record.getInput(), state.getRunOrBuilder())) {
+      state.getRunBuilder().clearReopenable();
+    }
+  }
+
+  public static boolean isStop(HistoryEvent event) {
+    return event.hasWorkflowExecutionCancelRequestedEventAttributes()
+        || event.hasWorkflowExecutionTerminatedEventAttributes();
   }
 }

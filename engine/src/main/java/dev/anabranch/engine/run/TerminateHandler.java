@@ -11,7 +11,6 @@ import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -40,26 +39,6 @@ public final class TerminateHandler {
         decision,
         createRequestEvent(decision, request),
         InputIds.createChainReceipt(InputIds.forTermination(run.getRunId()), run));
-  }
-
-  /**
-   * Records {@code request} for the current run, which is closed, so that no signal reopens it.
-   * Throws {@code NOT_FOUND} if it names another run.
-   */
-  public static void recordTerminationOfClosedRun(
-      Decision decision, TerminateWorkflowExecutionRequest request) {
-    RunState run =
-        decision.requireRunOfChain(
-            request.getWorkflowExecution().getRunId(), request.getFirstExecutionRunId());
-    // The run ID would make a stranded termination of the run count as accepted.
-    String inputId = InputIds.forTermination(decision.generateUuid());
-    decision.appendRecord(
-        TransitionRecord.newBuilder()
-            .setUndeliveredEvent(createRequestEvent(decision, request))
-            .setInput(
-                InputIds.createChainReceipt(inputId, run).toBuilder()
-                    .setDisposition(InputDisposition.INPUT_DISPOSITION_REFUSED)
-                    .setFoundClosedRun(true)));
   }
 
   private static HistoryEvent.Builder createRequestEvent(

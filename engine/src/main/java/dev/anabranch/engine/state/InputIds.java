@@ -2,15 +2,21 @@ package dev.anabranch.engine.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputReceipt;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The permanent IDs of inputs (R7). A prefix keeps the kinds of input apart. */
 public final class InputIds {
   private static final String SIGNAL_PREFIX = "signal/";
   private static final String MESSAGE_PREFIX = "message/";
+  private static final String LOST_START_PREFIX = "start/";
+  private static final String LOST_RESET_PREFIX = "reset/";
+  private static final String CHILD_PREFIX = "child/";
   private static final String CANCEL_PREFIX = "cancel/";
   private static final String TERMINATION_PREFIX = "terminate/";
   public static final String UPDATE_PREFIX = "update/";
@@ -40,12 +46,40 @@ public final class InputIds {
     return inputId.startsWith(SIGNAL_PREFIX) || inputId.startsWith(MESSAGE_PREFIX);
   }
 
-  public static String forSignal(String requestId) {
-    return SIGNAL_PREFIX + requestId;
+  /** Returns whether {@code inputId} names a message or the initiation of a child. */
+  public static boolean isBetweenWorkflows(String inputId) {
+    return inputId.startsWith(MESSAGE_PREFIX) || inputId.startsWith(CHILD_PREFIX);
   }
 
-  public static boolean isCancel(String inputId) {
-    return inputId.startsWith(CANCEL_PREFIX);
+  /** A run is deleted at most once, and the request has no ID of its own. */
+  public static String forDeletion(String runId) {
+    return "delete/" + runId;
+  }
+
+  /** The ID of an operator's change to activities, whose request has no ID of its own. */
+  public static String forActivityChange(TransitionId originId) {
+    return "activity/" + TransitionIds.formatId(originId);
+  }
+
+  /** The ID of a start that is a control operation, once it has rolled back. */
+  public static String forLostStart(String requestId) {
+    return LOST_START_PREFIX + requestId;
+  }
+
+  public static String forLostReset(String requestId) {
+    return LOST_RESET_PREFIX + requestId;
+  }
+
+  /** Returns the request ID if {@code inputId} is that of a lost start or reset. */
+  public static Optional<String> findStartRequestId(String inputId) {
+    return Stream.of(LOST_START_PREFIX, LOST_RESET_PREFIX)
+        .filter(inputId::startsWith)
+        .map(prefix -> inputId.substring(prefix.length()))
+        .findFirst();
+  }
+
+  public static String forSignal(String requestId) {
+    return SIGNAL_PREFIX + requestId;
   }
 
   public static String forCancel(String requestId) {
@@ -55,10 +89,6 @@ public final class InputIds {
   /** A run is terminated at most once, and the request has no ID of its own. */
   public static String forTermination(String runId) {
     return TERMINATION_PREFIX + runId;
-  }
-
-  public static boolean isTermination(String inputId) {
-    return inputId.startsWith(TERMINATION_PREFIX);
   }
 
   /** Update IDs are unique within a chain of runs, which {@code originRunId} identifies. */
@@ -79,17 +109,9 @@ public final class InputIds {
     return SCHEDULE_EDIT_PREFIX + requestId;
   }
 
-  public static boolean isScheduleEdit(String inputId) {
-    return inputId.startsWith(SCHEDULE_EDIT_PREFIX);
-  }
-
   /** A batch operation is stopped at most once, and the request has no ID of its own. */
   public static String forBatchStop(String creationId) {
     return BATCH_STOP_PREFIX + creationId;
-  }
-
-  public static boolean isBatchStop(String inputId) {
-    return inputId.startsWith(BATCH_STOP_PREFIX);
   }
 
   /** The ID of a message between workflows, at its target. */
@@ -99,7 +121,7 @@ public final class InputIds {
 
   /** The ID under which a parent records that it initiated a child. */
   public static String forChild(String messageId) {
-    return "child/" + messageId;
+    return CHILD_PREFIX + messageId;
   }
 
   /**

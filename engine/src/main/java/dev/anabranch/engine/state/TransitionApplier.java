@@ -8,13 +8,11 @@ import dev.anabranch.engine.child.ChildApplier;
 import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.MessageApplier;
-import dev.anabranch.engine.reconciliation.HeldInputs;
-import dev.anabranch.engine.reconciliation.InputsAfterClose;
 import dev.anabranch.engine.run.RunApplier;
+import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
 import dev.anabranch.engine.timer.TimerApplier;
 import dev.anabranch.engine.update.UpdateApplier;
-import dev.anabranch.engine.versioning.VersioningApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -165,7 +163,7 @@ public final class TransitionApplier {
       case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
       case CHILDREN_RESTORED -> DetachedChildren.applyRestored(state, record.getChildrenRestored());
       case CHILD_DETACHED -> {}
-      case UNDELIVERED_EVENT -> InputsAfterClose.applyUndelivered(state, record);
+      case UNDELIVERED_EVENT -> StopMarkers.applyUndelivered(state, record);
       case VERSION_CLAIMED, SCHEDULE_ACTION_STARTED -> {}
       case KIND_NOT_SET ->
           throw new IllegalStateException(
@@ -194,17 +192,8 @@ public final class TransitionApplier {
     if (isSalvaged || isReinjected) {
       getRunBuilder().setLastSalvageVersion(state.getTipId().getFailoverVersion());
     }
-    if (isSalvaged) {
-      HeldInputs.applySalvage(getRunBuilder(), record);
-    }
-    if (isReinjected) {
-      HeldInputs.applyReinjection(getRunBuilder(), record);
-    }
     if (record.getStep().hasInputKey()) {
       CompletedInputs.addInput(state, record.getStep());
-    }
-    if (record.hasInput()) {
-      VersioningApplier.applyReceipt(state, record.getInput());
     }
   }
 

@@ -14,7 +14,6 @@ import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.UpdateAdmitted;
 import dev.anabranch.protocol.transition.UpdateRejected;
@@ -98,26 +97,6 @@ public final class UpdateHandler {
         && update.getAdmissionVersion() != decision.getFailoverVersion()
         && !update.hasReinjection()
         && !update.getInHistory();
-  }
-
-  /** Admits an update that a losing branch accepted. Returns false if the run has accepted it. */
-  public static boolean reinjectUpdate(Decision decision, Request request, InputReceipt receipt) {
-    String updateId = request.getMeta().getUpdateId();
-    PendingUpdate pending = Updates.findPendingUpdate(decision.getRun(), updateId);
-    if (Updates.hasUpdate(decision.getRun(), updateId)
-        && (pending == null || Updates.isAccepted(pending))) {
-      return false;
-    }
-    appendAdmission(
-        decision,
-        TransitionRecord.newBuilder()
-            .setInput(receipt)
-            .setUpdateAdmitted(
-                UpdateAdmitted.newBuilder()
-                    .setRequest(request)
-                    .setReinjection(receipt)
-                    .setNamesRun(receipt.getNamesRun())));
-    return true;
   }
 
   /**

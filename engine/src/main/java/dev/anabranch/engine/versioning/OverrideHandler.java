@@ -4,7 +4,6 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_O
 
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.FieldMask;
-import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
@@ -21,10 +20,7 @@ import io.temporal.api.workflow.v1.WorkflowExecutionOptions;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsResponse;
 
-/**
- * Changes the versioning override of an open run. A change is an input, so it survives a rollback
- * (R7).
- */
+/** Changes the versioning override of an open run. */
 public final class OverrideHandler {
   private static final ImmutableSet<String> OVERRIDE_PATHS =
       ImmutableSet.of("versioning_override", "versioningOverride");
@@ -75,18 +71,6 @@ public final class OverrideHandler {
     InputReceipt receipt =
         InputIds.createChainReceipt(InputIds.forOverride(decision.generateUuid()), run);
     EventBuffer.addEvent(decision, event, TransitionRecord.newBuilder().setInput(receipt));
-  }
-
-  /** Applies a change from a losing branch. Returns false if a later change supersedes it. */
-  public static boolean reinjectChange(
-      Decision decision, HistoryEvent.Builder event, InputReceipt receipt) {
-    if (TransitionIds.ORDER.compare(
-            receipt.getOriginId(), decision.getState().getOverrideOriginId())
-        < 0) {
-      return false;
-    }
-    EventBuffer.addEvent(decision, event, TransitionRecord.newBuilder().setInput(receipt));
-    return true;
   }
 
   public static boolean isOverrideChange(HistoryEvent event) {

@@ -3,12 +3,8 @@ package dev.anabranch.engine.versioning;
 import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_AUTO_UPGRADE;
 import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_PINNED;
 
-import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunVersioning;
-import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.InputReceipt;
 import io.temporal.api.deployment.v1.InheritedAutoUpgradeInfo;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
 import io.temporal.api.history.v1.WorkflowExecutionOptionsUpdatedEventAttributes;
@@ -78,13 +74,6 @@ public final class VersioningApplier {
       getInfoBuilder(run).setVersioningOverride(updated.getVersioningOverride());
     } else if (updated.getUnsetVersioningOverride() && run.hasVersioning()) {
       getInfoBuilder(run).clearVersioningOverride();
-    }
-  }
-
-  public static void applyReceipt(WorkflowState.Builder state, InputReceipt receipt) {
-    if (InputIds.isOverride(receipt.getInputId())
-        && receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED) {
-      state.setOverrideOriginId(receipt.hasOriginId() ? receipt.getOriginId() : state.getTipId());
     }
   }
 

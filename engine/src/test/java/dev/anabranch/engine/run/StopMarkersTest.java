@@ -36,6 +36,16 @@ class StopMarkersTest {
   }
 
   @Test
+  void cancellationOfAClosedRunKeepsItClosedWithoutAMarker() {
+    loser.signal("scan");
+    winner.setFormatVersion(FormatVersions.VERSION_3);
+    winner.completeTask(completeRun("done"));
+    winner.requestCancel();
+
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_LATE);
+  }
+
+  @Test
   void markerOutlivesADeletionAndALaterRun() {
     loser.signalWithStart("restart");
     winner.execute(StopMarkers::recordStop);

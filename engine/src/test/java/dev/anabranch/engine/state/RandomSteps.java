@@ -21,14 +21,12 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityControlHandler;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.child.Suspensions;
-import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.TaskToken;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.RetryPolicy;
 import io.temporal.api.enums.v1.ParentClosePolicy;
@@ -200,19 +198,10 @@ final class RandomSteps {
       }
       default -> {
         branch.reinjectFrom(loser);
-        while (loser.getInputs().stream().anyMatch(this::awaitsUpdates)) {
-          branch.completeTask();
-          branch.reinjectFrom(loser);
-        }
         branch.salvageFrom(loser);
         assertThat(branch.getInputIds()).containsAll(loser.getInputIds());
       }
     }
-  }
-
-  private boolean awaitsUpdates(WorkflowInput input) {
-    return !branch.getInputIds().contains(input.getReceipt().getInputId())
-        && HeldInputs.awaitsWorker(branch.getState(), input);
   }
 
   private long pickScheduledEventId() {

@@ -9,7 +9,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
-import dev.anabranch.engine.reconciliation.HeldInputs;
+import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.run.CancelHandler;
@@ -296,21 +296,33 @@ public final class TestBranch {
     execute(DeadlineHandler::fireDueDeadlines);
   }
 
-  /** Re-injects the inputs that {@code loser} has and this branch lacks. */
+  /** Accounts for the inputs that {@code loser} has and this branch lacks. */
   public List<InputDisposition> reinjectFrom(TestBranch loser) {
+    return reinjectFrom(loser, /* lossVersion= */ 0);
+  }
+
+  private List<InputDisposition> reinjectFrom(TestBranch loser, long lossVersion) {
     List<InputDisposition> dispositions = new ArrayList<>();
-    for (WorkflowInput input : loser.getInputs()) {
+    List<WorkflowInput> inputs =
+        loser.transitions.stream()
+            .filter(transition -> !transitions.contains(transition))
+            .flatMap(transition -> LostInputs.listInputs(transition).stream())
+            .toList();
+    for (WorkflowInput input : inputs) {
       if (!getInputIds().contains(input.getReceipt().getInputId())) {
-        execute(
-            decision -> ReinjectionHandler.reopenForEarlierUpdates(decision, input, getHistory()));
-        if (HeldInputs.awaitsWorker(state, input)) {
-          break;
-        }
         dispositions.add(
-            decide(decision -> ReinjectionHandler.reinjectInput(decision, input, getHistory())));
+            decide(
+                decision ->
+                    ReinjectionHandler.reinjectInput(
+                        decision, input, this::findInput, getHistory(), lossVersion)));
       }
     }
     return dispositions;
+  }
+
+  /** As {@link #reinjectFrom(TestBranch)}, after an activation that lacked confirmed history. */
+  public List<InputDisposition> reinjectAfterLoss(TestBranch loser) {
+    return reinjectFrom(loser, failoverVersion);
   }
 
   /** Returns how many of the steps that {@code loser} saved this branch takes over now. */

@@ -11,8 +11,6 @@ import dev.anabranch.engine.testing.Commands;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.RunDeleted;
-import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.versioning.QueueRouting;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import io.temporal.api.command.v1.Command;
@@ -124,30 +122,13 @@ class VersioningTest {
   }
 
   @Test
-  void strandedOverridesApplyInOrderUnlessALaterChangeSupersedesThem() {
+  void lostOverrideIsDropped() {
     TestBranch winner = branch.fork();
-    TestBranch changedWinner = branch.fork();
     setOverride(branch, createPinnedOverride(NEW_VERSION));
-    setOverride(branch, createPinnedOverride(OLD_VERSION));
-    setOverride(changedWinner, VersioningOverride.getDefaultInstance());
 
-    assertThat(winner.reinjectFrom(branch))
-        .containsOnly(InputDisposition.INPUT_DISPOSITION_DELIVERED);
-    assertThat(getDirective(winner)).isEqualTo(OLD_VERSION);
-    assertThat(changedWinner.reinjectFrom(branch))
-        .containsOnly(InputDisposition.INPUT_DISPOSITION_REFUSED);
-    assertThat(getDirective(changedWinner)).isEqualTo(VersionRouter.UNPINNED);
-  }
-
-  @Test
-  void deletedRunLeavesNoOverrideState() {
-    setOverride(branch, createPinnedOverride(OLD_VERSION));
-    branch.terminate();
-    var deletion = RunDeleted.newBuilder().setRunId(branch.getRun().getRunId());
-    branch.execute(
-        decision -> decision.appendRecord(TransitionRecord.newBuilder().setRunDeleted(deletion)));
-
-    assertThat(branch.getState().hasOverrideOriginId()).isFalse();
+    assertThat(winner.reinjectAfterLoss(branch))
+        .containsExactly(InputDisposition.INPUT_DISPOSITION_REFUSED);
+    assertThat(getDirective(winner)).isEqualTo(VersionRouter.UNPINNED);
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.DiskCacheDirectory;
-import dev.anabranch.server.partition.InputReinjector;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.PartitionContext;
 import dev.anabranch.server.partition.PartitionOptions;
@@ -31,18 +30,13 @@ public final class PartitionHost {
   private final NamespaceDirectory directory;
 
   /** Registers the partition service with the router. Call it before the node starts. */
-  public PartitionHost(
-      ReplicationContext node,
-      PartitionOptions options,
-      Disk disk,
-      InputReinjector jobInputReinjector)
+  public PartitionHost(ReplicationContext node, PartitionOptions options, Disk disk)
       throws IOException {
     directory = node.directory();
     var cacheDirectory =
         new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime().getMeterRegistry());
     PartitionContext context =
-        new PartitionContext(
-            node.runtime(), node.directory(), options, cacheDirectory, jobInputReinjector);
+        new PartitionContext(node.runtime(), node.directory(), options, cacheDirectory);
     List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;
     endpoint =
         node.router()

@@ -11,7 +11,6 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerTransport;
-import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.server.admin.AdminModule;
@@ -141,8 +140,7 @@ public final class Node implements AutoCloseable {
     return new PartitionHost(
         createReplicationContext(environment.runtime(), config),
         createPartitionOptions(config, environment),
-        environment.disk(),
-        ReinjectionHandler::recordUndelivered);
+        environment.disk());
   }
 
   private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {

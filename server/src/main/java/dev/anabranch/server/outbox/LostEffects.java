@@ -9,6 +9,7 @@ import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.transition.MessageConfirmed;
 import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.namespace.LossVersions;
 import dev.anabranch.server.replication.Watermarks;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;

@@ -20,6 +20,7 @@ import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.namespace.LossVersions;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.NamespaceScan;
 import dev.anabranch.server.partition.Partition;

@@ -7,14 +7,12 @@ import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.WorkflowRows;
-import io.temporal.api.update.v1.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -51,14 +49,8 @@ public final class InputLookup {
                     && input.getReceipt().getDisposition()
                         == InputDisposition.INPUT_DISPOSITION_DELIVERED)
             .setUniqueInVersion(isUnique);
-    if (isCopy
-        && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
-        && InputIds.isCancel(input.getReceipt().getInputId())) {
+    if (occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_DISCARDED) {
       occurrence.setRefusedOriginId(input.getReceipt().getOriginId());
-    }
-    Request update = Updates.findRequest(input.getEvent());
-    if (update != null) {
-      occurrence.setUpdate(RetriedUpdates.createDigest(input.getReceipt(), update));
     }
     if (input.getReceipt().hasStart() && !isReset) {
       String inputId = input.getReceipt().getInputId();
@@ -67,6 +59,19 @@ public final class InputLookup {
               transition, record -> record.getInput().getInputId().equals(inputId)));
     }
     return occurrence.build();
+  }
+
+  /** Returns whether {@code occurrence} says only that the request {@code inputId} rolled back. */
+  public static boolean isRolledBack(String inputId, InputOccurrence occurrence) {
+    return occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_DISCARDED
+        || isDropped(inputId, occurrence);
+  }
+
+  /** Returns whether that request is a client's, and can have been acknowledged. */
+  public static boolean isDropped(String inputId, InputOccurrence occurrence) {
+    return occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
+        && occurrence.getReinjected()
+        && !InputIds.isBetweenWorkflows(inputId);
   }
 
   /**

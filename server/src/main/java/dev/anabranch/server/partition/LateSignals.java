@@ -1,5 +1,8 @@
 package dev.anabranch.server.partition;
 
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
+
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -141,7 +144,7 @@ public final class LateSignals {
 
   /**
    * Returns the disposition of the winning branch's last record of {@code input}, if any. A dropped
-   * update whose retry was accepted counts as delivered.
+   * cancellation whose retry found the run closed counts as delivered.
    */
   public static @Nullable InputDisposition readDisposition(WorkflowRows rows, WorkflowInput input) {
     Branch winner = rows.readTree().getWinningBranch();
@@ -152,7 +155,7 @@ public final class LateSignals {
       return null;
     }
     return occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
-            && RetriedUpdates.hasAcceptedRetry(rows, winner, input)
+            && !InputLookup.isDropped(input.getReceipt().getInputId(), occurrence)
         ? InputDisposition.INPUT_DISPOSITION_DELIVERED
         : occurrence.getDisposition();
   }

@@ -22,7 +22,6 @@ public final class PartitionContext {
 
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
-  private final InputReinjector jobInputReinjector;
   private final PartitionOptions options;
   private final DiskCacheDirectory diskCacheDirectory;
   private final PartitionMetrics metrics;
@@ -49,9 +48,7 @@ public final class PartitionContext {
       NodeRuntime runtime,
       NamespaceDirectory directory,
       PartitionOptions options,
-      DiskCacheDirectory diskCacheDirectory,
-      InputReinjector jobInputReinjector) {
-    this.jobInputReinjector = jobInputReinjector;
+      DiskCacheDirectory diskCacheDirectory) {
     this.runtime = runtime;
     this.directory = directory;
     this.options = options;
@@ -77,10 +74,6 @@ public final class PartitionContext {
 
   public NodeRuntime getRuntime() {
     return runtime;
-  }
-
-  public InputReinjector getJobInputReinjector() {
-    return jobInputReinjector;
   }
 
   public NamespaceDirectory getDirectory() {

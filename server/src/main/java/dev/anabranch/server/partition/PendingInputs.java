@@ -91,16 +91,17 @@ public final class PendingInputs {
     }
   }
 
-  /** Returns null unless the known occurrence of each of {@code inputIds} is its only one. */
+  /** Returns null if one of {@code inputIds} can have an occurrence that is not known. */
   public @Nullable InputLookup findLookupWithoutRead(WorkflowEntry entry, List<String> inputIds) {
     CachedRows rows = cachedRows.get(entry.getKey());
     Map<String, List<InputOccurrence>> occurrences = new HashMap<>();
     for (String inputId : inputIds) {
       InputOccurrence known = rows == null ? null : rows.occurrencesByInputId.get(inputId);
-      if (known == null || InputFilter.getMaxRowCount(entry.getHead(), inputId) != 1) {
+      List<InputOccurrence> knownRows = known == null ? List.of() : List.of(known);
+      if (InputFilter.getMaxRowCount(entry.getHead(), inputId) != knownRows.size()) {
         return null;
       }
-      occurrences.put(inputId, List.of(known));
+      occurrences.put(inputId, knownRows);
     }
     return new InputLookup(entry, occurrences);
   }

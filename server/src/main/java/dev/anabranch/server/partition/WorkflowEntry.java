@@ -2,7 +2,6 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
-import dev.anabranch.engine.reconciliation.LostStepWait;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.MessageElements;
@@ -11,7 +10,6 @@ import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.Collection;
@@ -45,7 +43,6 @@ public final class WorkflowEntry {
   private long salvageableBytes;
   private long bytesSinceHead;
   private @Nullable CompletableFuture<Void> lastCommit;
-  private @Nullable LostStepWait lostStepWait;
   private int pinCount;
   private boolean isUnsealed;
   private boolean isBusy;
@@ -181,16 +178,6 @@ public final class WorkflowEntry {
 
   SalvageHandler.LostSteps getLostSteps() {
     return new SalvageHandler.LostSteps(salvageableSteps, getHead().getHasOnlyUnusedResults());
-  }
-
-  /** Returns whether {@code input} stays pending in {@code current}. See {@link LostStepWait}. */
-  public boolean awaitsLostStep(WorkflowState current, WorkflowInput input) {
-    LostStepWait wait = LostStepWait.findWait(current, input, getSalvageableSteps(), lostStepWait);
-    if (wait == null) {
-      return false;
-    }
-    lostStepWait = wait;
-    return wait.isPending(current.getRun());
   }
 
   Map<Long, CompletedStep> getSalvageableStepsByKey() {

@@ -60,9 +60,13 @@ public final class WorkflowTransaction {
     return inputs.canFindOccurrence(inputId);
   }
 
-  /** Returns the last record of {@code inputId} on the winning branch, if any. */
+  /**
+   * Returns the last record of {@code inputId} on the winning branch, if any. A request that has
+   * rolled back has none, and so is decided again.
+   */
   public @Nullable InputOccurrence findInput(String inputId) {
-    return inputs.findOccurrence(inputId);
+    InputOccurrence occurrence = inputs.findOccurrence(inputId);
+    return occurrence == null || InputLookup.isRolledBack(inputId, occurrence) ? null : occurrence;
   }
 
   /** Returns false if no input of a losing branch awaits its re-injection. */

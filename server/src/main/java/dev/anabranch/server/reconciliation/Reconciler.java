@@ -3,16 +3,13 @@ package dev.anabranch.server.reconciliation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.engine.reconciliation.HeldInputs;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.FoldFailure;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PendingInputs;
-import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
@@ -40,7 +37,7 @@ import org.slf4j.event.Level;
 final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
   static final int PASS_COST = 4;
-  private static final int MAX_SCANNED_COUNT = 1024;
+
   private static final Duration REPAIR_RETRY_DELAY = Duration.ofSeconds(5);
 
   private final WorkflowStore store;
@@ -51,12 +48,6 @@ final class Reconciler {
   private final BacklogGauges gauges;
   private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
   private long flagWriteCount;
-
-  /**
-   * The workflows whose rows a pass has begun to read since their last flag. Their next pass ends
-   * at the first held input, so that a pass per update does not read all rows again.
-   */
-  private final Map<WorkflowKey, Boolean> scannedKeys = BoundedMap.createFifoMap(MAX_SCANNED_COUNT);
 
   private record RunningRebuild(Rebuild rebuild, CompletableFuture<Void> finished) {}
 
@@ -72,10 +63,9 @@ final class Reconciler {
 
   void start() {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
-    store.addStateListener((change, _) -> resumeAfterUpdates(change));
     store.setPendingInputDrainer(
         snapshot -> Reinjection.drainBeforeClose(store, pendingInputs, snapshot));
-    store.getWriteLease().addWritableListener(_ -> rescanWorkflows());
+    store.getWriteLease().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
     dirtyWorkflows.scanDirtyFlags();
   }
 
@@ -136,25 +126,6 @@ final class Reconciler {
     return flagWriteCount;
   }
 
-  private void rescanWorkflows() {
-    scannedKeys.clear();
-    dirtyWorkflows.scanDirtyFlags();
-  }
-
-  private void resumeAfterUpdates(StateChange change) {
-    // A stranded tail can extend the winner of the active site, and end the task that inputs await.
-    boolean isAtActiveSite =
-        change.cause() == StateChange.Cause.DECISION
-            || (change.cause() == StateChange.Cause.REPLICATION
-                && store.getWriteLease().isWritable(change.key().namespaceId()));
-    if (isAtActiveSite && HeldInputs.releasesInputs(change.before(), change.after())) {
-      WorkflowEntry entry = store.getCache().findEntry(change.key());
-      if (entry == null || entry.getHead().getReconciling()) {
-        dirtyWorkflows.enqueueWorkflow(change.key());
-      }
-    }
-  }
-
   private void expediteRebuild(WorkflowEntry entry) {
     if (!entry.getHead().getReconciling()) {
       setDirtyFlag(entry);
@@ -163,7 +134,6 @@ final class Reconciler {
   }
 
   private CompletableFuture<Void> reconcileWorkflow(WorkflowKey key) {
-    boolean wasScanned = scannedKeys.put(key, true) != null;
     return store
         .getPacer()
         .acquirePermit(PASS_COST)
@@ -171,13 +141,7 @@ final class Reconciler {
         .thenCompose(
             tipId ->
                 Reinjection.drainInputs(
-                    store, pendingInputs, key, tipId, wasScanned, this::salvageAndClearDirtyFlag))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                scannedKeys.remove(key);
-              }
-            })
+                    store, pendingInputs, key, tipId, this::salvageAndClearDirtyFlag))
         .thenRun(gauges::scheduleRecount);
   }
 
@@ -302,7 +266,6 @@ final class Reconciler {
   /** Queues no pass. */
   void writeDirtyFlag(WorkflowEntry entry) {
     store.getHeads().setDirtyFlag(entry);
-    scannedKeys.remove(entry.getKey());
     flagWriteCount++;
     gauges.scheduleRecount();
   }
@@ -310,7 +273,6 @@ final class Reconciler {
   private void deleteDirtyFlag(WorkflowEntry entry) {
     if (entry.getHead().getReconciling()) {
       store.getHeads().clearDirtyFlag(entry);
-      scannedKeys.remove(entry.getKey());
       pendingInputs.evictWorkflow(entry.getKey());
     }
   }

@@ -44,7 +44,7 @@ final class ReportIndexer {
     InputReceipt receipt = input.getReceipt();
     return receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
         && !receipt.getFoundClosedRun()
-        && InputIds.isChainRequest(receipt.getInputId());
+        && !InputIds.isBetweenWorkflows(receipt.getInputId());
   }
 
   static void writeInputRow(LeaderSession session, WorkflowKey key, WorkflowInput input) {

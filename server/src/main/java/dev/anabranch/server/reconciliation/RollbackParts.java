@@ -1,5 +1,6 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
@@ -38,7 +39,7 @@ final class RollbackParts {
       openBytes = 0;
     }
     openSummary.addTransition(transition);
-    for (WorkflowInput input : Transitions.getInputs(transition)) {
+    for (WorkflowInput input : LostInputs.listInputs(transition)) {
       RolledBackInput description = RollbackLog.describeInput(input);
       openPart.addInputs(description);
       openBytes += description.getSerializedSize();

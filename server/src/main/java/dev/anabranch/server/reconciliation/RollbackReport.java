@@ -1,6 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DISCARDED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
@@ -25,10 +26,8 @@ import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PendingInputs;
-import dev.anabranch.server.partition.RetriedUpdates;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
@@ -134,11 +133,9 @@ final class RollbackReport {
           InputLookup.selectOccurrence(rows.readInputOccurrences(input.getInputId()), winner);
       input.setReopenedRun(occurrence != null && occurrence.getReopenedRun());
       if (occurrence != null) {
-        InputOutcome outcome = getInputOutcome(input.getInputId(), occurrence);
-        boolean isRetried =
-            outcome == InputOutcome.INPUT_OUTCOME_DROPPED
-                && hasAcceptedRetry(rows, winner, input.build());
-        input.setOutcome(isRetried ? InputOutcome.INPUT_OUTCOME_ACCEPTED : outcome);
+        input.setOutcome(getInputOutcome(input.getInputId(), occurrence));
+      } else if (winner.contains(input.getOriginId())) {
+        input.setOutcome(InputOutcome.INPUT_OUTCOME_ACCEPTED);
       } else if (!PendingInputs.hasRow(
           reader, rows.getKey(), input.getOriginId(), input.getInputId())) {
         input.setOutcome(InputOutcome.INPUT_OUTCOME_EXPIRED);
@@ -148,14 +145,6 @@ final class RollbackReport {
       addStepOutcomes(rows, report);
     }
     return report.build();
-  }
-
-  private static boolean hasAcceptedRetry(WorkflowRows rows, Branch winner, RolledBackInput input) {
-    WorkflowInput row = rows.findLateSignal(input.getInputId());
-    return row == null
-        ? RetriedUpdates.hasAcceptedRetry(
-            rows, winner, input.getInputId(), input.getOriginId(), null)
-        : RetriedUpdates.hasAcceptedRetry(rows, winner, row);
   }
 
   private void addStepOutcomes(WorkflowRows rows, RollbackRecord.Builder report) {
@@ -227,14 +216,19 @@ final class RollbackReport {
   private static InputOutcome getInputOutcome(String inputId, InputOccurrence occurrence) {
     return switch (occurrence.getDisposition()) {
       case INPUT_DISPOSITION_DELIVERED ->
-          occurrence.getReinjected()
+          occurrence.getReinjected() && InputIds.isSignalOrMessage(inputId)
               ? InputOutcome.INPUT_OUTCOME_REINJECTED
               : InputOutcome.INPUT_OUTCOME_ACCEPTED;
       case INPUT_DISPOSITION_LATE -> InputOutcome.INPUT_OUTCOME_LATE;
-      case INPUT_DISPOSITION_REFUSED, UNRECOGNIZED ->
-          InputIds.isChainRequest(inputId)
-              ? InputOutcome.INPUT_OUTCOME_DROPPED
-              : InputOutcome.INPUT_OUTCOME_REFUSED;
+      case INPUT_DISPOSITION_DISCARDED -> InputOutcome.INPUT_OUTCOME_UNACKNOWLEDGED;
+      case INPUT_DISPOSITION_REFUSED, UNRECOGNIZED -> {
+        if (InputIds.isBetweenWorkflows(inputId)) {
+          yield InputOutcome.INPUT_OUTCOME_REFUSED;
+        }
+        yield InputLookup.isDropped(inputId, occurrence)
+            ? InputOutcome.INPUT_OUTCOME_DROPPED
+            : InputOutcome.INPUT_OUTCOME_ACCEPTED;
+      }
     };
   }
 }

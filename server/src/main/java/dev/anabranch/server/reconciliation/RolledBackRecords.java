@@ -1,6 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -32,8 +33,8 @@ final class RolledBackRecords {
   boolean addTransition(Transition transition) {
     lastId = transition.getId();
     parts.addTransition(transition);
+    inputs.addAll(LostInputs.listInputs(transition));
     for (WorkflowInput input : Transitions.getInputs(transition)) {
-      inputs.add(input);
       occurrencesByInputId.put(
           input.getReceipt().getInputId(), InputLookup.createOccurrence(transition, input));
     }

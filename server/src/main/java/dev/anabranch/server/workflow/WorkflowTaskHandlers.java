@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
-import dev.anabranch.engine.reconciliation.HeldInputs;
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.TaskTokens;
@@ -53,20 +53,20 @@ final class WorkflowTaskHandlers {
         update ->
             call.isRetry() && hasTasksOfCall(call, update.getDecision())
                 ? repeatResponse(call, update, token, request)
-                : completeAfterHeldInputs(call, update, token, request));
+                : completeAfterPendingInputs(call, update, token, request));
   }
 
   /**
    * A chain does not close while inputs are pending: they are buffered first, which refuses the
    * close. A failure to buffer them leaves them pending, and must not block the run.
    */
-  private static CompletableFuture<RespondWorkflowTaskCompletedResponse> completeAfterHeldInputs(
+  private static CompletableFuture<RespondWorkflowTaskCompletedResponse> completeAfterPendingInputs(
       LeaderCall call,
       WorkflowTransaction update,
       TaskToken token,
       RespondWorkflowTaskCompletedRequest request) {
     if (!update.mayHavePendingInputs()
-        || !HeldInputs.closesChain(update.getDecision(), token, request)) {
+        || !ReinjectionHandler.closesChain(update.getDecision(), token, request)) {
       return decideCompletion(call, update, token, request);
     }
     // Each of the two decisions could otherwise start a task for the same poll.

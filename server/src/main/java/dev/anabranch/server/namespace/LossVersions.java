@@ -1,4 +1,4 @@
-package dev.anabranch.server.outbox;
+package dev.anabranch.server.namespace;
 
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.namespace.FailoverRecord;
@@ -7,14 +7,14 @@ import java.time.Duration;
 import java.util.List;
 
 /** The failover versions of a namespace whose activation can have lacked confirmed history. */
-final class LossVersions {
+public final class LossVersions {
   /** A scan that a later loss has interrupted is assumed to have ended after this time. */
   private static final Duration MAX_SCAN_DURATION = Duration.ofDays(7);
 
   private LossVersions() {}
 
   /** The only site of a namespace can be restored from a backup that it took as a standby. */
-  static boolean canHaveStandbyData(NamespaceRecord namespace) {
+  public static boolean canHaveStandbyData(NamespaceRecord namespace) {
     return namespace.getReplicated()
         || namespace.getFailoversList().stream()
             .anyMatch(failover -> !failover.getSourceSite().equals(namespace.getActiveSite()));
@@ -24,7 +24,7 @@ final class LossVersions {
    * Returns a version that rises with each possible loss, or 0. Only earlier versions can have lost
    * entries.
    */
-  static long getLatest(NamespaceRecord namespace) {
+  public static long getLatest(NamespaceRecord namespace) {
     return listAfterLostSites(namespace).stream()
         .reduce(
             Math.max(namespace.getDeclaredVersion(), namespace.getFailoverVersionFloor()),
@@ -35,7 +35,7 @@ final class LossVersions {
    * Returns the recent versions that follow one of a lost site, if a majority of the sites has ever
    * been lost.
    */
-  static List<Long> listAfterLostSites(NamespaceRecord namespace) {
+  public static List<Long> listAfterLostSites(NamespaceRecord namespace) {
     long lostSiteCount =
         namespace.getRetiredSitesCount()
             + namespace.getSitesList().stream()
