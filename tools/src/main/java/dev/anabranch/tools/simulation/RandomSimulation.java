@@ -40,6 +40,9 @@ public final class RandomSimulation {
 
   private static final int SEEDS_PER_BURST_SEED = 8;
 
+  /** The modulus 7 makes this choice independent of the others that derive from the seed. */
+  private static final int CONTROL_SEEDS_PER_SEVEN = 4;
+
   private final VirtualEnvironment environment;
   private final Scheduler scheduler;
   private final SplittableRandom random;
@@ -116,6 +119,9 @@ public final class RandomSimulation {
     if (options.seed() % 4 >= 2) {
       new RelatedWorkflowLoad(scenario, workloads.getFirst(), options.seed() % 3 == 0).start();
     }
+    if (options.seed() % 7 < CONTROL_SEEDS_PER_SEVEN) {
+      new ControlLoad(scenario, workloads.getFirst()).start();
+    }
     if (reclaimsTombstones) {
       faults.disableLargeClockShifts();
     }
@@ -159,6 +165,7 @@ public final class RandomSimulation {
       }
     }
     Scenario scenario = Scenario.start(options, environment);
+    scenario.expectConfirmedControlOperations();
     if (options.seed() % 2 == 0) {
       scenario.getNodes().forEach(SimulatedNode::enableHealthChecks);
     }

@@ -70,15 +70,7 @@ final class RelatedWorkflowLoad {
   }
 
   private void scheduleOperation(Runnable operation) {
-    scenario
-        .getScheduler()
-        .schedule(
-            drawDuration(MAX_INTERVAL_MILLIS),
-            () -> {
-              if (!workload.isStopped()) {
-                operation.run();
-              }
-            });
+    workload.scheduleOperation(drawDuration(MAX_INTERVAL_MILLIS), operation);
   }
 
   private void sendSignal(String workflowId) {

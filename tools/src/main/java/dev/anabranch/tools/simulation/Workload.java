@@ -147,6 +147,11 @@ final class Workload {
     return isStopped;
   }
 
+  /** Runs {@code operation} after {@code delay}, unless the workload has stopped by then. */
+  void scheduleOperation(Duration delay, Runnable operation) {
+    scheduler.schedule(delay, () -> { if (!isStopped) { operation.run(); } });
+  }
+
   String getBusiestWorkflowId() {
     return workflowIds.getFirst();
   }
@@ -246,7 +251,7 @@ final class Workload {
         HistoryPages.readEvents(WeightedChoice.drawUniformly(random, channels), request.build()));
   }
 
-  private void resetWorkflow(String workflowId) {
+  void resetWorkflow(String workflowId) {
     RunEvent event = drawEvent(workflowId, HistoryEvent::hasWorkflowTaskCompletedEventAttributes);
     if (event != null) {
       WorkflowExecution execution = RequestFactory.createExecution(workflowId, event.getRunId());
@@ -334,7 +339,7 @@ final class Workload {
   }
 
   /** Names the current run, or a run of any branch. */
-  private WorkflowExecution drawExecution(String workflowId) {
+  WorkflowExecution drawExecution(String workflowId) {
     RunEvent event = random.nextBoolean() ? null : drawEvent(workflowId, _ -> true);
     return RequestFactory.createExecution(workflowId, event == null ? "" : event.getRunId());
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.client;
 
+import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -98,9 +99,9 @@ public final class RequestFactory {
   }
 
   public RequestCancelWorkflowExecutionRequest createCancel(String workflowId) {
+    String requestId = createRequestId();
     return setTarget(
-            RequestCancelWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
-        .setRequestId(createRequestId())
+            RequestCancelWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, "")).setRequestId(requestId).setReason(requestId)
         .build();
   }
 
@@ -141,6 +142,14 @@ public final class RequestFactory {
                         .setName(updateName)
                         .setArgs(TextPayloads.encodeText(updateId))))
         .build();
+  }
+
+  /** Adds a unique error type, which no activity throws, to the retry policy. */
+  public UpdateActivityOptionsRequest createActivityOptionsUpdate(String workflowId, String activityType) {
+    var request = setTarget(UpdateActivityOptionsRequest.newBuilder(), createExecution(workflowId, "")).setType(activityType);
+    request.getActivityOptionsBuilder().getRetryPolicyBuilder().addNonRetryableErrorTypes(createRequestId());
+    request.getUpdateMaskBuilder().addPaths("retry_policy.non_retryable_error_types");
+    return request.build();
   }
 
   /** A scripted workflow answers with the payloads of the signals that its run has received. */
@@ -206,7 +215,7 @@ public final class RequestFactory {
     return request;
   }
 
-  private String createRequestId() {
+  String createRequestId() {
     return "request-" + namespace + "-" + ++requestCount;
   }
 }

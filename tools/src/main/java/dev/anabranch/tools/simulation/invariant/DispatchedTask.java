@@ -41,6 +41,12 @@ record DispatchedTask(Message task, TaskToken token, StoredTransition startTrans
     return tasks.map(task -> findTask(task, ledger)).filter(Objects::nonNull).toList();
   }
 
+  static List<DispatchedTask> extractActivities(CallRecord call, TransitionLedger ledger) {
+    return extractTasks(call, ledger).stream()
+        .filter(dispatch -> dispatch.task() instanceof PollActivityTaskQueueResponse)
+        .toList();
+  }
+
   static @Nullable DispatchedTask findTask(Message task, TransitionLedger ledger) {
     ByteString tokenBytes =
         switch (task) {

@@ -139,6 +139,19 @@ public final class InvariantMonitor implements WorkerListener {
     electionInvariant.removeSiteGroups(site);
   }
 
+  /** Adds the invariants of control operations and refusals, for the calls from now on. */
+  public void expectConfirmedControlOperations() {
+    WriteLog writes = new WriteLog(sites);
+    invariants.addAll(
+        List.of(
+            writes,
+            new ControlOperationInvariant(writes),
+            new FinalRefusalInvariant(writes),
+            new StoppedWorkflowInvariant(ledger, writes),
+            new DispatchBarrierInvariant(ledger, writes),
+            new StrandedStartInvariant(ledger, writes)));
+  }
+
   /** Stops the checks that take a transition for stored at a site that has lost it since. */
   public void expectLossOfUnsavedHistory() {
     invariants.removeIf(

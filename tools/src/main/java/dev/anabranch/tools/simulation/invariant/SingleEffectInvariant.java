@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import dev.anabranch.tools.simulation.worker.Commands;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.HashMultimap;
@@ -17,6 +18,7 @@ import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import io.temporal.api.update.v1.Outcome;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SingleEffectInvariant implements Invariant {
   private final Set<String> committedRunIds = new HashSet<>();
-  private final Set<String> completedUpdateIds = new HashSet<>();
+  private final SetMultimap<String, Outcome> outcomesByUpdateId = HashMultimap.create();
   private final SetMultimap<String, String> childStartIdsByInputId = HashMultimap.create();
   private final SetMultimap<String, String> winningChildStartIdsByInputId = HashMultimap.create();
   private final TerminatedOrphans orphans = new TerminatedOrphans();
@@ -41,12 +43,8 @@ final class SingleEffectInvariant implements Invariant {
     addAddressedChildren(transition, childStartIdsByInputId);
     for (RunEvent event : transition.getEvents()) {
       committedRunIds.add(event.getRunId());
-      completedUpdateIds.add(
-          event
-              .getEvent()
-              .getWorkflowExecutionUpdateCompletedEventAttributes()
-              .getMeta()
-              .getUpdateId());
+      var completion = event.getEvent().getWorkflowExecutionUpdateCompletedEventAttributes();
+      outcomesByUpdateId.put(completion.getMeta().getUpdateId(), completion.getOutcome());
     }
   }
 
@@ -61,9 +59,9 @@ final class SingleEffectInvariant implements Invariant {
     } else if (call.response() instanceof UpdateWorkflowExecutionResponse update
         && update.getOutcome().hasSuccess()) {
       String updateId = update.getUpdateRef().getUpdateId();
+      String result = TextPayloads.decodeText(update.getOutcome().getSuccess());
       verify(
-          completedUpdateIds.contains(updateId)
-              && TextPayloads.decodeText(update.getOutcome().getSuccess()).equals(updateId),
+          outcomesByUpdateId.containsEntry(updateId, update.getOutcome()) && (result.equals(updateId) || result.startsWith(updateId + Commands.UPDATE_RESULT_SEPARATOR)),
           "%s returned an outcome of update %s that no transition holds",
           call.site(),
           updateId);

@@ -183,6 +183,11 @@ public final class Scenario {
     monitor.observeSettings(namespace, settings);
   }
 
+  /** Adds the invariants that hold while every namespace has a confirmation quorum. */
+  public void expectConfirmedControlOperations() {
+    monitor.expectConfirmedControlOperations();
+  }
+
   /** Kills every node and empties its disk. */
   public void loseAllSites() {
     sites.values().forEach(SimulatedSite::killNodes);

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.worker;
 
+import io.temporal.api.update.v1.Meta;
 import com.google.protobuf.Any;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.Durations;
@@ -33,8 +34,16 @@ import java.time.Duration;
 
 /** Creates the commands and protocol messages of scripted workflows. */
 public final class Commands {
-  /** An update with this name fails validation. Any other completes with its argument. */
+  /** An update with this name fails validation. */
   public static final String REJECTED_UPDATE_NAME = "invalid";
+
+  /** An update with this name runs an activity. Any other completes at once with its argument. */
+  public static final String ACTIVITY_UPDATE_NAME = "run-activity";
+
+  /** Separates the ID of an update from the result of its activity. */
+  public static final String UPDATE_RESULT_SEPARATOR = "=";
+
+  public static final Failure REJECTION_FAILURE = Failure.newBuilder().setMessage("scripted rejection").build();
 
   static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
@@ -141,19 +150,20 @@ public final class Commands {
         .build();
   }
 
-  /** Rejects the update in {@code message}, or accepts and completes it. */
+  /** Rejects or accepts the update in {@code message}. Completes it unless it runs an activity. */
   public static void addUpdateReply(
       Message message, RespondWorkflowTaskCompletedRequest.Builder reply) {
     Request request = unpackRequest(message);
+    String updateId = message.getProtocolInstanceId();
     if (request.getInput().getName().equals(REJECTED_UPDATE_NAME)) {
       Rejection rejection =
           Rejection.newBuilder()
               .setRejectedRequestMessageId(message.getId())
               .setRejectedRequestSequencingEventId(message.getEventId())
               .setRejectedRequest(request)
-              .setFailure(Failure.newBuilder().setMessage("scripted rejection"))
+              .setFailure(REJECTION_FAILURE)
               .build();
-      reply.addMessages(createReplyMessage(message, "reject", Any.pack(rejection)));
+      reply.addMessages(createReplyMessage(updateId, "reject", Any.pack(rejection)));
       return;
     }
     Acceptance acceptance =
@@ -162,13 +172,19 @@ public final class Commands {
             .setAcceptedRequestSequencingEventId(message.getEventId())
             .setAcceptedRequest(request)
             .build();
-    Response response =
-        Response.newBuilder()
-            .setMeta(request.getMeta())
-            .setOutcome(Outcome.newBuilder().setSuccess(request.getInput().getArgs()))
-            .build();
-    addMessageCommand(createReplyMessage(message, "accept", Any.pack(acceptance)), reply);
-    addMessageCommand(createReplyMessage(message, "complete", Any.pack(response)), reply);
+    addMessageCommand(createReplyMessage(updateId, "accept", Any.pack(acceptance)), reply);
+    if (!runsActivity(message)) {
+      addUpdateCompletion(request.getMeta(), request.getInput().getArgs(), reply);
+    }
+  }
+
+  static boolean runsActivity(Message update) {
+    return unpackRequest(update).getInput().getName().equals(ACTIVITY_UPDATE_NAME);
+  }
+
+  static void addUpdateCompletion(Meta update, Payloads result, RespondWorkflowTaskCompletedRequest.Builder reply) {
+    Response response = Response.newBuilder().setMeta(update).setOutcome(Outcome.newBuilder().setSuccess(result)).build();
+    addMessageCommand(createReplyMessage(update.getUpdateId(), "complete", Any.pack(response)), reply);
   }
 
   private static void addMessageCommand(
@@ -180,10 +196,10 @@ public final class Commands {
                 ProtocolMessageCommandAttributes.newBuilder().setMessageId(message.getId())));
   }
 
-  private static Message createReplyMessage(Message request, String suffix, Any body) {
+  private static Message createReplyMessage(String updateId, String suffix, Any body) {
     return Message.newBuilder()
-        .setId(request.getProtocolInstanceId() + "/" + suffix)
-        .setProtocolInstanceId(request.getProtocolInstanceId())
+        .setId(updateId + "/" + suffix)
+        .setProtocolInstanceId(updateId)
         .setBody(body)
         .build();
   }

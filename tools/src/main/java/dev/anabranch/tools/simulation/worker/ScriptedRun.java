@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedRun {
   private final ScriptRegistry scripts;
   private final String workflowId;
+  private final ActivityUpdates updates;
   private final List<HistoryEvent> events = new ArrayList<>();
   private final List<String> signalPayloads = new ArrayList<>();
   private final Set<String> signalNames = new HashSet<>();
@@ -37,10 +38,15 @@ final class ScriptedRun {
   ScriptedRun(ScriptRegistry scripts, String workflowId) {
     this.scripts = scripts;
     this.workflowId = workflowId;
+    this.updates = new ActivityUpdates(scripts);
   }
 
   List<HistoryEvent> getEvents() {
     return events;
+  }
+
+  ActivityUpdates getUpdates() {
+    return updates;
   }
 
   Payloads getResult() {
@@ -58,6 +64,9 @@ final class ScriptedRun {
 
   void applyEvent(HistoryEvent event) {
     events.add(event);
+    if (updates.applyEvent(event)) {
+      return;
+    }
     switch (event.getEventType()) {
       case EVENT_TYPE_WORKFLOW_EXECUTION_STARTED ->
           position =

@@ -217,7 +217,7 @@ final class WorkflowExecutor {
 
   private void completeTask(
       PollWorkflowTaskQueueResponse task, ScriptedRun run, Runnable releaseRun) {
-    List<Command> commands = run.decideCommands(options.isEager());
+    List<Command> commands = decideCommands(task, run);
     context
         .scheduler()
         .handleOutcome(
@@ -240,6 +240,20 @@ final class WorkflowExecutor {
             _ -> releaseRun.run());
   }
 
+  /** Only a cancellation closes a run while the activity of an update is running. */
+  private List<Command> decideCommands(PollWorkflowTaskQueueResponse task, ScriptedRun run) {
+    ActivityUpdates updates = run.getUpdates();
+    List<Command> activities =
+        task.getMessagesList().stream()
+            .filter(Commands::runsActivity)
+            .map(update -> updates.createActivity(update.getProtocolInstanceId(), options.isEager()))
+            .toList();
+    boolean canClose = activities.isEmpty() && !updates.hasRunningActivity();
+    return Stream.concat(activities.stream(), run.decideCommands(options.isEager()).stream())
+        .filter(command -> canClose || !closesRun(command) || command.hasCancelWorkflowExecutionCommandAttributes())
+        .toList();
+  }
+
   private RespondWorkflowTaskCompletedRequest createCompletion(
       PollWorkflowTaskQueueResponse task, ScriptedRun run, List<Command> commands) {
     var request =
@@ -251,6 +265,7 @@ final class WorkflowExecutor {
             .setVersioningBehavior(options.behavior())
             .setReturnNewWorkflowTask(options.isEager());
     task.getMessagesList().forEach(message -> Commands.addUpdateReply(message, request));
+    run.getUpdates().addCompletions(request);
     request.addAllCommands(commands);
     for (String queryId : task.getQueriesMap().keySet()) {
       request.putQueryResults(

@@ -1,5 +1,11 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import dev.anabranch.protocol.ApiException;
+import com.google.rpc.Code;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -164,6 +170,67 @@ final class InvariantMonitorTest {
             .setHistory(History.newBuilder().addEvents(otherEvent))
             .build());
     assertViolation("StableHistoryInvariant: east returned events 1 to 1 of shipment");
+  }
+
+  @Test
+  void rejectsTerminationThatOneSiteStoresAtItsAcknowledgement() {
+    acknowledgeTermination();
+
+    assertFinalViolation("when no second site stored transition 10:2");
+  }
+
+  @Test
+  void rejectsAcknowledgedTerminationThatLoses() {
+    acknowledgeTermination();
+    storeTransitions("central", start, createClaim(11, 1, start.getId()));
+
+    assertFinalViolation("when the winning branch lacked that result");
+  }
+
+  @Test
+  void rejectsStartThatWinsAfterItsRefusal() {
+    monitor.expectConfirmedControlOperations();
+    observeRefusal(storeRequestedStart(), Code.ALREADY_EXISTS);
+
+    assertFinalViolation("FinalRefusalInvariant: transition 10:1 of shipment applies the refused");
+  }
+
+  @Test
+  void rejectsNotFoundWhileAcknowledgedStartIsStranded() {
+    monitor.expectConfirmedControlOperations();
+    observeCall(storeRequestedStart(), StartWorkflowExecutionResponse.newBuilder().setRunId("run-1").build());
+    observeRefusal(requests.createSignal("shipment", "arrived"), Code.NOT_FOUND);
+
+    assertViolation("StrandedStartInvariant: the acknowledged START request-default-1");
+  }
+
+  private StartWorkflowExecutionRequest storeRequestedStart() {
+    StartWorkflowExecutionRequest request = requests.createStart("shipment", Payloads.getDefaultInstance());
+    Transition.Builder transition = start.toBuilder();
+    transition.getRecordsBuilder(0).getRunStartedBuilder().setRequestId(request.getRequestId());
+    storeTransitions("east", transition.build());
+    return request;
+  }
+
+  private void acknowledgeTermination() {
+    monitor.expectConfirmedControlOperations();
+    Transition.Builder termination = startTransition(10, 2, start.getId()).setRunId("run-1");
+    termination.addRecordsBuilder().getEventBuilder().setEventId(2)
+        .setEventType(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)
+        .getWorkflowExecutionTerminatedEventAttributesBuilder().setReason("request-default-1");
+    storeTransitions("east", start, termination.build());
+    observeCall(requests.createTerminate("shipment"), TerminateWorkflowExecutionResponse.getDefaultInstance());
+  }
+
+  private void observeRefusal(Message request, Code code) {
+    scheduler.runFor(Duration.ofMillis(1));
+    long nowNanos = scheduler.getNowNanos();
+    monitor.observeCall(new CallRecord("west", request, null, new ApiException(code, "refused"), nowNanos, nowNanos));
+  }
+
+  private void assertFinalViolation(String message) {
+    FinalState state = new FinalState(List.copyOf(monitor.getLedger().getTrees()), List.of());
+    assertThatThrownBy(() -> monitor.checkFinalState(state)).isInstanceOf(SimulationFailure.class).hasMessageContaining(message);
   }
 
   private void storeTransitions(String site, Transition... transitions) {

@@ -1,0 +1,140 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import com.google.common.collect.ArrayListMultimap;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import io.temporal.api.history.v1.HistoryEvent;
+import com.google.common.collect.ListMultimap;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
+import java.util.function.Predicate;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionResponse;
+import dev.anabranch.tools.simulation.ledger.RunEvent;
+import dev.anabranch.tools.simulation.environment.Scheduler;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import static java.util.Objects.requireNonNull;
+import static com.google.common.base.Verify.verify;
+import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED;
+
+/**
+ * An acknowledged control operation never rolls back and keeps its result. Each answer must be true
+ * of a transition that is on the final winning branch, and that two sites stored by then.
+ */
+final class ControlOperationInvariant implements Invariant {
+  private final WriteLog writes;
+  private final ListMultimap<String, CallRecord> pollsByUpdateId = ArrayListMultimap.create();
+
+  ControlOperationInvariant(WriteLog writes) {
+    this.writes = writes;
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.response() instanceof PollWorkflowExecutionUpdateResponse poll) {
+      pollsByUpdateId.put(poll.getUpdateRef().getUpdateId(), call);
+    }
+  }
+
+  @Override
+  public void checkFinalState(FinalState state) {
+    for (WorkflowTree tree : state.trees()) {
+      for (ClientWrite write : writes.getWrites(tree)) {
+        if (write.isControlOperation()) {
+          writes.listSuccessfulAttempts(write).forEach(call -> checkAnswer(tree, write, call));
+          pollsByUpdateId.get(write.id()).forEach(call -> checkAnswer(tree, write, call));
+        }
+      }
+    }
+  }
+
+  private void checkAnswer(WorkflowTree tree, ClientWrite write, CallRecord call) {
+    Predicate<StoredTransition> condition = findCondition(tree, write, call);
+    if (condition == null) {
+      return;
+    }
+    Optional<StoredTransition> effect =
+        tree.getWinningTip().getBranch().stream()
+            .filter(transition -> transition.getCommitNanos() <= call.endNanos())
+            .filter(condition)
+            .findFirst();
+    String answer =
+        "%s acknowledged the %s at %s".formatted(call.site(), write, Scheduler.formatTime(call.endNanos()));
+    verify(effect.isPresent(), "%s, when the winning branch lacked that result", answer);
+    verify(
+        writes.wasReplicatedBefore(effect.orElseThrow(), call.endNanos()),
+        "%s, when no second site stored %s",
+        answer,
+        effect.orElseThrow());
+  }
+
+  /** Returns what the answer of {@code call} states about a transition, or null if nothing. */
+  private @Nullable Predicate<StoredTransition> findCondition(
+      WorkflowTree tree, ClientWrite write, CallRecord call) {
+    Predicate<StoredTransition> isEffect = writes.listEffects(write)::contains;
+    Predicate<StoredTransition> wasTip = matchTipsSince(tree, writes.getStartNanos(write));
+    String runId = write.runId();
+    return switch (write.kind()) {
+      case SIGNAL, ACTIVITY_OPTIONS, JOB_CHANGE -> isEffect;
+      case START, RESET -> isEffect.and(tip -> tip.getRuns().containsKey(getNewRunId(call)));
+      case UPDATE -> findUpdateCondition(WriteLog.getUpdateResponse(call), isEffect);
+      case TERMINATION -> wasTip.and(tip -> !isOpen(tip, runId));
+      case CANCELLATION -> wasTip.and(tip -> !isOpen(tip, runId) || isCancelRequested(tip));
+      case DELETION -> wasTip.and(tip -> isAbsent(tip, runId));
+      case SCHEDULE_CREATION -> wasTip.and(StoredTransition::isOpen);
+      case SCHEDULE_DELETION -> wasTip.and(tip -> !tip.isOpen());
+    };
+  }
+
+  private static @Nullable Predicate<StoredTransition> findUpdateCondition(
+      UpdateWorkflowExecutionResponse response, Predicate<StoredTransition> isAcceptance) {
+    if (response.getOutcome().hasSuccess()) {
+      return transition ->
+          transition.getEvents().stream()
+              .map(event -> event.getEvent().getWorkflowExecutionUpdateCompletedEventAttributes())
+              .anyMatch(completion -> completion.getOutcome().equals(response.getOutcome()));
+    }
+    return response.getStage() == UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED ? isAcceptance : null;
+  }
+
+  /** Matches the last winning transition before {@code startNanos}, and all later ones. */
+  private static Predicate<StoredTransition> matchTipsSince(WorkflowTree tree, long startNanos) {
+    Optional<StoredTransition> firstTip =
+        tree.getWinningTip().getBranch().reversed().stream()
+            .filter(transition -> transition.getCommitNanos() < startNanos)
+            .findFirst();
+    return transition -> firstTip.filter(tip -> tip.outranks(transition)).isEmpty();
+  }
+
+  private static String getNewRunId(CallRecord call) {
+    return call.response() instanceof ResetWorkflowExecutionResponse reset
+        ? reset.getRunId()
+        : ((StartWorkflowExecutionResponse) requireNonNull(call.response())).getRunId();
+  }
+
+  private static @Nullable RunEvent findLastEvent(StoredTransition tip, String runId) {
+    return runId.isEmpty() ? tip.findLastEvent() : tip.getRuns().get(runId);
+  }
+
+  private static boolean isOpen(StoredTransition tip, String runId) {
+    RunEvent lastEvent = findLastEvent(tip, runId);
+    return lastEvent != null && !lastEvent.closesRun();
+  }
+
+  private static boolean isAbsent(StoredTransition tip, String runId) {
+    RunEvent lastEvent = findLastEvent(tip, runId);
+    return lastEvent == null || tip.getDeletedRunIds().contains(lastEvent.getRunId());
+  }
+
+  /** Returns whether the current run has a cancellation request, which can be buffered. */
+  private static boolean isCancelRequested(StoredTransition tip) {
+    return tip.getBranch().reversed().stream()
+        .flatMap(transition -> transition.getRecords().reversed().stream())
+        .takeWhile(record -> !record.hasRunStarted())
+        .filter(record -> !record.hasUndeliveredEvent())
+        .map(StoredTransition::getRecordedEvent)
+        .anyMatch(HistoryEvent::hasWorkflowExecutionCancelRequestedEventAttributes);
+  }
+}
