@@ -18,7 +18,9 @@ class DemoIT {
         runCommand("demo", "--shipments", 33, "--dir", directory, "--json").requireJson();
 
     assertThat(report.get("failures")).isEmpty();
-    assertThat(report.get("paymentCount").asInt()).isEqualTo(66);
+    // Each of the two canceled shipments has a hold and no capture.
+ assertThat(report.get("paymentCount").asInt()).isEqualTo(68);
+ assertThat(report.get("canceledShipmentCount").asInt()).isEqualTo(2);
     assertThat(report.get("repeatedPaymentCount").asInt(-1)).isZero();
     assertThat(report.get("strandedEventCount").asInt()).isPositive();
     assertThat(report.at("/rollbacks/reinjectedInputCount").asInt()).isGreaterThanOrEqualTo(20);

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.demo;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Maps;
 import dev.anabranch.examples.shipment.InMemoryPartners;
 import dev.anabranch.examples.shipment.Receipt;
@@ -43,7 +44,8 @@ public final class Demo {
   /** Ordered while replication is held, and again at the site that takes over. */
   private final List<DemoShipment> lateShipments;
 
-  private final InMemoryPartners partners = new InMemoryPartners();
+  private final DemoCancellations cancellations;
+ private final InMemoryPartners partners = new InMemoryPartners();
   private final Map<String, SiteClient> clientsBySite = new HashMap<>();
   private final DeploymentReports reports = new DeploymentReports(SITES, this::getClient, TIMEOUT);
   private final List<String> failures = new CopyOnWriteArrayList<>();
@@ -56,6 +58,7 @@ public final class Demo {
     int earlyCount = shipmentCount - shipmentCount / 10;
     shipments = new ArrayList<>(allShipments.subList(0, earlyCount));
     lateShipments = allShipments.subList(earlyCount, shipmentCount);
+ cancellations = new DemoCancellations(shipmentCount + 1, log, failures);
   }
 
   public static DemoReport runDemo(Path directory, int basePort, int shipmentCount, ProgressLog log)
@@ -92,8 +95,10 @@ public final class Demo {
   private DemoReport runShipments() throws IOException {
     markPaymentSteps();
     startShipments();
-    long strandedEventCount = strandSignals();
+    cancellations.cancelBeforeHold(getClient(FIRST_SITE));
+ long strandedEventCount = strandSignals();
     strandOrders();
+ cancellations.cancelDuringHold(getClient(FIRST_SITE));
 
     log.printLine("Killing all nodes of %s with SIGKILL", FIRST_SITE);
     long killNanos = System.nanoTime();
@@ -103,7 +108,8 @@ public final class Demo {
     double takeoverSeconds = (System.nanoTime() - killNanos) / 1e9;
     log.printLine("%s has taken over by itself, after %.1f s", newSite, takeoverSeconds);
 
-    forkHistories(newSite);
+    cancellations.checkAfterTakeover(newSite, getClient(newSite));
+ forkHistories(newSite);
     repeatOrders(newSite);
     restartFirstSite();
     deliverShipments(newSite);
@@ -145,8 +151,7 @@ public final class Demo {
   }
 
   private void startShipments() throws IOException {
-    log.printLine("Starting %d shipments at %s", shipments.size(), FIRST_SITE);
-    Parallel.runForEach(shipments, CONCURRENCY, shipment -> shipment.start(getClient(FIRST_SITE)));
+    log.printLine("Starting %d shipments at %s", listAllShipments().size(), FIRST_SITE); Parallel.runForEach(listAllShipments(), CONCURRENCY, shipment -> shipment.start(getClient(FIRST_SITE)));
     waitForSteps();
     reports.waitUntilReplicated();
     log.printLine("All have a payment hold, a customs filing and a booking, stored at 3 sites");
@@ -201,9 +206,7 @@ public final class Demo {
 
   private void compareHistories() throws IOException {
     log.printLine("Comparing every history at the 3 sites");
-    reports.waitUntilReconciled();
-    Parallel.runForEach(
-        shipments,
+    reports.waitUntilReconciled(); Parallel.runForEach(listAllShipments(),
         CONCURRENCY,
         shipment -> {
           String workflowId = shipment.getWorkflowId();
@@ -229,7 +232,8 @@ public final class Demo {
     if (countRepetitions(paymentCounts) > 0) {
       failures.add(countRepetitions(paymentCounts) + " payments were repeated");
     }
-    String forkedWorkflowId = shipments.getFirst().getWorkflowId();
+    int canceledCount = cancellations.countCanceledShipments(getClient(FIRST_SITE), requestCounts.keySet());
+ String forkedWorkflowId = shipments.getFirst().getWorkflowId();
     DescribeBranchesRequest request =
         DescribeBranchesRequest.newBuilder()
             .setNamespace(LocalCluster.NAMESPACE)
@@ -245,8 +249,7 @@ public final class Demo {
         requestCounts.size(),
         countRepetitions(requestCounts),
         paymentCounts.size(),
-        countRepetitions(paymentCounts),
-        forkedWorkflowId,
+        countRepetitions(paymentCounts), canceledCount, forkedWorkflowId,
         getClient(FIRST_SITE).getAdminService().describeBranches(request),
         List.copyOf(failures));
   }
@@ -262,14 +265,18 @@ public final class Demo {
   }
 
   private void waitForSteps() throws IOException {
-    int expectedCount = shipments.stream().mapToInt(DemoShipment::getExpectedStepCount).sum();
+    int expectedCount = listAllShipments().stream().mapToInt(DemoShipment::getExpectedStepCount).sum();
     Polling.waitUntil(
         expectedCount + " steps",
         TIMEOUT,
         () -> partners.getRequestCounts().size() >= expectedCount);
   }
 
-  private SiteClient getClient(String site) {
+  private List<DemoShipment> listAllShipments() {
+ return Stream.concat(shipments.stream(), cancellations.getShipments().stream()).toList();
+ }
+
+ private SiteClient getClient(String site) {
     return Objects.requireNonNull(clientsBySite.get(site));
   }
 }

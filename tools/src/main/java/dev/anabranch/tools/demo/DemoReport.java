@@ -13,6 +13,7 @@ import java.util.List;
  * @param rollbacks the killed site's rollback records, after its return
  * @param repeatedStepCount the requests that reached a partner with a known idempotency key
  * @param paymentCount the steps with multi-site durability
+ * @param canceledShipmentCount the further shipments that were canceled and not charged
  * @param failures the checks that failed
  */
 public record DemoReport(
@@ -25,7 +26,7 @@ public record DemoReport(
     int stepCount,
     int repeatedStepCount,
     int paymentCount,
-    int repeatedPaymentCount,
+    int repeatedPaymentCount, int canceledShipmentCount,
     String forkedWorkflowId,
     @JsonIgnore DescribeBranchesResponse forkedHistory,
     List<String> failures) {}

@@ -42,7 +42,11 @@ final class DemoShipment {
     ShipmentMain.startShipment(site.getWorkflowClient(), shipment);
   }
 
-  void reportLocation(SiteClient site, String location) {
+  void cancel(SiteClient site) {
+ WorkflowStub.fromTyped(createStub(site)).cancel();
+ }
+
+ void reportLocation(SiteClient site, String location) {
     boolean delivered = location.equals(shipment.destination());
     createStub(site).reportTracking(new TrackingEvent(location, delivered));
     acceptedLocations.add(location);
