@@ -1,5 +1,6 @@
 package dev.anabranch.cli.tool;
 
+import dev.anabranch.tools.check.scenario.SiteOutage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -202,6 +203,15 @@ public final class CheckCommand implements Callable<Integer> {
       description = "upgrade: the unpacked archive or built source tree to upgrade from.")
   private @Nullable Path previousRelease;
 
+  @Option(
+      names = "--outage",
+      paramLabel = "DURATION",
+      description = "failover: also hold replication for 20 s, and kill the active site for this long.")
+  private @Nullable Duration outage;
+
+  @Option(names = "--retire", description = "failover: retire the killed site after --outage, instead of restarting it.")
+  private boolean isOutagePermanent;
+
   @Mixin private OutputOptions output;
 
   @Override
@@ -235,6 +245,8 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         (previousRelease != null) == (scenario == ScenarioName.UPGRADE),
         "--previous-release is required for the scenario upgrade, and not allowed for the others");
+    checkArgument(outage == null || scenario == ScenarioName.FAILOVER, "--outage applies only to the scenario failover");
+    checkArgument(outage != null || !isOutagePermanent, "--retire requires --outage");
     WorkDirectory workDirectory = WorkDirectory.create(directory, "check");
     CheckReport report =
         runScenario(
@@ -252,7 +264,7 @@ public final class CheckCommand implements Callable<Integer> {
   private CheckReport runScenario(Checker checker) throws IOException {
     List<NodeFault> faults = nodeFaults.isEmpty() ? List.of(NodeFault.values()) : nodeFaults;
     return switch (scenario) {
-      case FAILOVER -> checkLocally(checker, new FailoverScenario());
+      case FAILOVER -> checkLocally(checker, new FailoverScenario(outage == null ? null : new SiteOutage(outage, isOutagePermanent)));
       case FAILOVER_AT_PEAK -> {
         FailoverAtPeakScenario failover = new FailoverAtPeakScenario(stepsPerSecond, pollerCount);
         yield sites.isEmpty()

@@ -1,5 +1,7 @@
 package dev.anabranch.tools.check;
 
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.tools.check.record.Outage;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.tools.check.CheckReport.Measurement;
 import dev.anabranch.tools.check.record.Isolation;
@@ -37,11 +39,13 @@ public final class CheckRun {
   private final CheckWorkload workload;
   private final ProgressLog log;
   private final RandomGenerator random;
-  private final DeploymentReports reports;
+  
   private final List<Isolation> isolations = new ArrayList<>();
   private final List<Measurement> measurements = new ArrayList<>();
   private final Map<String, Long> counts = new LinkedHashMap<>();
   private final List<String> errors = new ArrayList<>();
+  private DeploymentReports reports;
+  private @Nullable Outage outage;
   private long excusedEventCount;
 
   CheckRun(Deployment deployment, CheckWorkload workload, long seed, ProgressLog log) {
@@ -140,6 +144,20 @@ public final class CheckRun {
     isolations.add(isolation);
   }
 
+  /** After a permanent outage, the check neither waits for the site nor reads from it. */
+  public void recordOutage(Outage outage) {
+    this.outage = outage;
+    if (outage.isPermanent()) {
+      workload.removeSite(outage.site());
+      reports = reports.withSites(getOtherSites(outage.site()));
+    }
+  }
+
+  /** Adds clients of control operations, which must not roll back. */
+  public void startControlTraffic() {
+    workload.startControlTraffic();
+  }
+
   /** Makes the check fail. */
   public void addError(String description) {
     errors.add(description);
@@ -160,6 +178,10 @@ public final class CheckRun {
     if (eventCount > 0) {
       addError("history reads showed " + eventCount + " events that were not stored");
     }
+  }
+
+  @Nullable Outage findOutage() {
+    return outage;
   }
 
   Instant getStartTime() {

@@ -100,7 +100,7 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         faults.injectFaults(run);
         finishWorkload(workload, run);
         run.checkUnstoredEvents();
-        return judgeRecord(name, collectRecord(workload, run, clockTolerance), run);
+        return judgeRecord(name, collectRecord(workload, run, clockTolerance).omitLostWindow(), run);
       } catch (IOException | StatusRuntimeException failure) {
         run.addError("the check could not finish: " + failure.getMessage());
         return new CheckReport(
@@ -160,6 +160,7 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         finalRuns,
         new PublishedReports(namespace, rollbacks, lateSignals),
         workload.collectRetentionRecord(startTime),
+        workload.collectControlRecord(activeSite, run.findOutage()),
         clockTolerance);
   }
 

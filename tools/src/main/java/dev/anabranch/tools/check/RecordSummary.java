@@ -1,5 +1,8 @@
 package dev.anabranch.tools.check;
 
+import dev.anabranch.tools.check.rule.ControlAvailabilityRule;
+import dev.anabranch.tools.check.record.ControlRecord;
+import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
@@ -69,6 +72,7 @@ final class RecordSummary {
     counts.put("salvaged steps", totals.salvagedStepCount());
     counts.put("re-injected inputs", totals.reinjectedInputCount());
     counts.put("late signals", (long) record.reports().lateSignalPayloads().size());
+    countControlOperations(record.control(), counts);
     return counts;
   }
 
@@ -92,10 +96,27 @@ final class RecordSummary {
           .forEach(
               (runId, millis) ->
                   output.println("Termination " + runId + " " + Instant.ofEpochMilli(millis)));
-      for (FinalRun run : record.getFinalRuns()) {
+      Stream.ofNullable(record.control().outage()).forEach(output::println);
+      record.control().operations().forEach(output::println);
+      record.control().executions().forEach(output::println);
+      for (FinalRun run : Iterables.concat(record.getFinalRuns(), record.control().finalRuns())) {
         String prefix = "FinalEvent " + run.workflowId() + " " + run.runId() + " ";
         run.events().forEach(event -> output.println(prefix + formatMessage(event)));
       }
+    }
+  }
+
+  private static void countControlOperations(ControlRecord control, Map<String, Long> counts) {
+    control.listOperations(ControlRecord.Answer.ACKNOWLEDGED).stream()
+        .map(ControlRecord.Operation::kind)
+        .filter(ControlRecord.Kind::isControlOperation)
+        .sorted()
+        .map(kind -> "confirmed " + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + "s")
+        .forEach(name -> counts.merge(name, 1L, Long::sum));
+    if (control.outage() != null) {
+      var operations = ControlAvailabilityRule.listCoveredOperations(control);
+      counts.put("control operations outside hold and failover", (long) operations.size());
+      counts.put("failures of those operations", operations.stream().filter(ControlAvailabilityRule::hasFailed).count());
     }
   }
 

@@ -42,6 +42,10 @@ public record DeploymentReports(
 
   private record LogKey(int partitionIndex, long failoverVersion) {}
 
+  public DeploymentReports withSites(List<String> otherSites) {
+    return new DeploymentReports(otherSites, clientOfSite, timeout);
+  }
+
   /** Returns the site's description of the namespace, once all its partitions contribute. */
   public DescribeNamespaceResponse describeNamespace(String site) throws IOException {
     return waitForDescription(site, "to answer for all partitions", _ -> true);

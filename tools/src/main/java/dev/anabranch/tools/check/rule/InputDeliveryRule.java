@@ -42,7 +42,8 @@ final class InputDeliveryRule implements Rule {
       boolean isAccountedFor =
           switch (write.kind()) {
             case SIGNAL, UPDATE -> deliveries.contains(write.inputId());
-            case START, RESET ->
+            case RESET -> finalRunIds.contains(write.runId());
+            case START ->
                 finalRunIds.contains(write.runId())
                     || Rollbacks.isRunRolledBack(record, write.workflowId(), write.runId());
           };

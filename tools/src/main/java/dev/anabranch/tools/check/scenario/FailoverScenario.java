@@ -1,5 +1,8 @@
 package dev.anabranch.tools.check.scenario;
 
+import dev.anabranch.tools.check.CheckReport;
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.tools.client.ProgressLog;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.Scenario;
 import dev.anabranch.tools.cluster.ClusterOptions;
@@ -10,8 +13,23 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Every kind of {@link SiteFault} once, in a seeded order, over links with delay and loss. */
+/**
+ * Every kind of {@link SiteFault} once, in a seeded order, over links with delay and loss. A {@link
+ * SiteOutage} can follow in a second round, because a lost site takes its rollback records with it.
+ */
 public final class FailoverScenario implements Scenario {
+  private final @Nullable SiteOutage outage;
+  private boolean hasInjectedSiteFaults;
+
+  public FailoverScenario() {
+ this(null);
+ }
+
+ public FailoverScenario(@Nullable SiteOutage outage) {
+    this.outage = outage;
+  }
+
+
   @Override
   public String getName() {
     return "failover";
@@ -26,7 +44,19 @@ public final class FailoverScenario implements Scenario {
   }
 
   @Override
+  public CheckReport runRounds(LocalCluster cluster, Round round, ProgressLog log) throws IOException {
+    CheckReport report = round.runRound(0);
+    return outage != null && report.hasPassed() ? report.addRound(round.runRound(1)) : report;
+  }
+
+  @Override
   public void injectFaults(LocalCluster cluster, CheckRun run) throws IOException {
+    run.startControlTraffic();
+    if (outage != null && hasInjectedSiteFaults) {
+      outage.injectFault(cluster, run);
+      return;
+    }
+    hasInjectedSiteFaults = true;
     List<SiteFault> faults = new ArrayList<>(List.of(SiteFault.values()));
     Collections.shuffle(faults, run.getRandom());
     for (SiteFault fault : faults) {

@@ -46,7 +46,7 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
     cluster.heal();
     run.getLog().printLine("%s has taken over", run.getReports().waitForActiveSite(survivors));
     workflow.waitUntilStored(laggingSite);
-    new DeploymentReports(survivors, run.getClients()::pickClient, run.getReports().timeout())
+    run.getReports().withSites(survivors)
         .waitUntilReplicated();
     run.addCount("starts relayed for a dead site", 1);
     cluster.restartSite(site);

@@ -1,5 +1,7 @@
 package dev.anabranch.tools.check.workload;
 
+import dev.anabranch.tools.check.record.ControlRecord;
+import dev.anabranch.tools.check.record.Outage;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multiset;
 import dev.anabranch.tools.check.record.FinalRun;
@@ -52,7 +54,8 @@ public final class CheckWorkload implements AutoCloseable {
   private final List<WorkerFactory> workers = new ArrayList<>();
   private final WriteRequests requests;
   private final List<String> longLivedIds;
-  private final CheckSchedule schedule;
+  private final ScheduleRequests schedule;
+  private final ControlTraffic controlTraffic;
   private final DeletedWorkflows deletedWorkflows;
   private final ClientTraffic traffic;
   private final Deployment deployment;
@@ -74,7 +77,8 @@ public final class CheckWorkload implements AutoCloseable {
     requests = new WriteRequests(deployment.namespace(), prefix);
     longLivedIds =
         IntStream.range(0, workflowCount).mapToObj(index -> prefix + "-" + index).toList();
-    schedule = new CheckSchedule(unrecordedClients, requests);
+    schedule = new ScheduleRequests(deployment.namespace(), prefix + FinalRun.SCHEDULED_ID_MARKER);
+    controlTraffic = new ControlTraffic(unrecordedClients, new WriteRequests(deployment.namespace(), "controlled-" + prefix));
     deletedWorkflows =
         new DeletedWorkflows(
             unrecordedClients, new WriteRequests(deployment.namespace(), "deleted-" + prefix));
@@ -110,7 +114,9 @@ public final class CheckWorkload implements AutoCloseable {
 
   /** Starts the workers, the long-lived workflows and the client traffic. */
   public void start() throws IOException {
-    workerConnections.getAllClients().forEach(client -> workers.add(startWorker(client)));
+    for (SiteClient client : workerConnections.getAllClients()) {
+      workers.add(startWorker(client, requests.taskQueue(), CheckedWorkflowRunner.class, new UniqueResultStep()));
+    }
     Parallel.runForRange(
         longLivedIds.size(),
         CONCURRENCY,
@@ -121,7 +127,8 @@ public final class CheckWorkload implements AutoCloseable {
           clients.callActiveSite(
               client -> client.getWorkflowService().startWorkflowExecution(request));
         });
-    schedule.createSchedule();
+    var creation = schedule.createCreation(requests.createStart(schedule.scheduleId(), new Parameters(1, 0, -1)));
+    unrecordedClients.callActiveSite(client -> client.getWorkflowService().createSchedule(creation));
     traffic.start(longLivedIds.size());
   }
 
@@ -136,7 +143,25 @@ public final class CheckWorkload implements AutoCloseable {
         : expiringWorkflows.collectRecord(startTime);
   }
 
+  public void startControlTraffic() {
+    controlTraffic.start(seed);
+  }
+
+  public ControlRecord collectControlRecord(String activeSite, @Nullable Outage outage) throws IOException {
+    return controlTraffic.collectRecord(activeSite, outage);
+  }
+
+  /** Ends the calls to {@code site}, which never returns. */
+  public void removeSite(String site) {
+    clients.removeSite(site);
+    unrecordedClients.removeSite(site);
+    if (expiringWorkflows != null) {
+      expiringWorkflows.removeSite(site);
+    }
+  }
+
   public void stopTraffic() {
+    controlTraffic.stopSessions();
     traffic.close();
   }
 
@@ -144,7 +169,7 @@ public final class CheckWorkload implements AutoCloseable {
     if (expiringWorkflows != null) {
       expiringWorkflows.closeRuns();
     }
-    schedule.pauseSchedule();
+    unrecordedClients.callActiveSite(client -> client.getWorkflowService().patchSchedule(schedule.createPause()));
     Parallel.runForEach(
         longLivedIds,
         CONCURRENCY,
@@ -190,6 +215,7 @@ public final class CheckWorkload implements AutoCloseable {
   @Override
   public void close() {
     traffic.close();
+    controlTraffic.close();
     if (expiringWorkflows != null) {
       expiringWorkflows.close();
     }
@@ -201,21 +227,9 @@ public final class CheckWorkload implements AutoCloseable {
 
   /** Finds the runs that closed before any worker or client saw them. */
   private void indexListedRuns(String site) {
-    ListWorkflowExecutionsRequest.Builder request =
-        ListWorkflowExecutionsRequest.newBuilder()
-            .setNamespace(requests.namespace())
-            .setQuery("WorkflowId STARTS_WITH '" + requests.taskQueue() + "'");
-    do {
-      ListWorkflowExecutionsResponse page =
-          clients.callSite(
-              site, client -> client.getWorkflowService().listWorkflowExecutions(request.build()));
-      for (WorkflowExecutionInfo info : page.getExecutionsList()) {
-        recorder
-            .getRuns()
-            .addRun(info.getExecution().getWorkflowId(), info.getExecution().getRunId());
-      }
-      request.setNextPageToken(page.getNextPageToken());
-    } while (!request.getNextPageToken().isEmpty());
+    for (WorkflowExecutionInfo info : clients.listRuns(site, requests.taskQueue())) {
+      recorder.getRuns().addRun(info.getExecution().getWorkflowId(), info.getExecution().getRunId());
+    }
   }
 
   /** Also reads the runs that no worker has seen but that another run's history names. */
@@ -254,14 +268,13 @@ public final class CheckWorkload implements AutoCloseable {
                 .getWorkflowExecutionInfo());
   }
 
-  private WorkerFactory startWorker(SiteClient client) {
+  static WorkerFactory startWorker(SiteClient client, String taskQueue, Class<?> workflowType, CheckedWorkflow.Step step) {
     WorkerFactory factory =
         WorkerFactory.newInstance(
             client.getWorkflowClient(),
             WorkerFactoryOptions.newBuilder().setUsingVirtualWorkflowThreads(true).build());
     Worker worker =
-        factory.newWorker(
-            requests.taskQueue(),
+        factory.newWorker(taskQueue,
             WorkerOptions.newBuilder()
                 .setUsingVirtualThreads(true)
                 .setMaxConcurrentWorkflowTaskPollers(POLLER_COUNT)
@@ -269,8 +282,8 @@ public final class CheckWorkload implements AutoCloseable {
                 .setStickyQueueScheduleToStartTimeout(Duration.ofSeconds(2))
                 .setDefaultDeadlockDetectionTimeout(Duration.ofMinutes(1).toMillis())
                 .build());
-    worker.registerWorkflowImplementationTypes(CheckedWorkflowRunner.class);
-    worker.registerActivitiesImplementations(new UniqueResultStep());
+    worker.registerWorkflowImplementationTypes(workflowType);
+    worker.registerActivitiesImplementations(step);
     factory.start();
     return factory;
   }

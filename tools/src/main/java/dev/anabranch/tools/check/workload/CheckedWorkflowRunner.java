@@ -13,13 +13,7 @@ public final class CheckedWorkflowRunner implements CheckedWorkflow {
   /** Short, so that a task whose site has failed is retried within the scenario. */
   static final Duration TASK_TIMEOUT = Duration.ofSeconds(4);
 
-  private final Step step =
-      Workflow.newActivityStub(
-          Step.class,
-          ActivityOptions.newBuilder()
-              .setStartToCloseTimeout(TASK_TIMEOUT)
-              .setRetryOptions(RetryOptions.newBuilder().setBackoffCoefficient(1).build())
-              .build());
+  private final Step step = createStepStub();
   private int signalCount;
   private boolean finishRequested;
 
@@ -56,6 +50,10 @@ public final class CheckedWorkflowRunner implements CheckedWorkflow {
   @Override
   public String echoInput(String inputId) {
     return inputId;
+  }
+
+  static Step createStepStub() {
+    return Workflow.newActivityStub( Step.class, ActivityOptions.newBuilder() .setStartToCloseTimeout(TASK_TIMEOUT) .setRetryOptions(RetryOptions.newBuilder().setBackoffCoefficient(1).build()) .build());
   }
 
   private static void runChild(int generation) {

@@ -38,11 +38,7 @@ final class DeletedWorkflows {
       var request = requests.createSignalWithStart(workflowId, inputId, new Parameters(0, 0, -1));
       write = service -> service.signalWithStartWorkflowExecution(request);
     } else {
-      DeleteWorkflowExecutionRequest request =
-          DeleteWorkflowExecutionRequest.newBuilder()
-              .setNamespace(requests.namespace())
-              .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
-              .build();
+      var request = requests.createDeletion(workflowId);
       write = service -> service.deleteWorkflowExecution(request);
     }
     return () -> write.accept(ClientTraffic.getService(connections.pickClient(site)));

@@ -57,13 +57,14 @@ final class ExpiringWorkflows implements AutoCloseable {
 
   private final String checkedNamespace;
   private final SiteConnections connections;
-  private final DeploymentReports reports;
+  
   private final WriteRequests requests;
   private final RunIndex runs = new RunIndex();
   private final Queue<RunView> views = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> closeMillisByRunId = new ConcurrentHashMap<>();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
   private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
+  private DeploymentReports reports;
 
   /** No worker polls the task queue of these workflows. */
   ExpiringWorkflows(Deployment deployment, Duration timeout) {
@@ -93,6 +94,11 @@ final class ExpiringWorkflows implements AutoCloseable {
           });
       scheduleCalls(10 * INTERVAL_MILLIS, () -> () -> followCheckedNamespace(site));
     }
+  }
+
+  void removeSite(String site) {
+    connections.removeSite(site);
+    reports = reports.withSites(connections.getSites());
   }
 
   /** Stops the traffic, and terminates the open runs once the sites have converged. */
@@ -127,7 +133,7 @@ final class ExpiringWorkflows implements AutoCloseable {
     }
     return new RetentionRecord(
         RETENTION,
-        List.copyOf(views),
+        views.stream().filter(view -> connections.getSites().contains(view.call().site())).toList(),
         Map.copyOf(closeMillisByRunId),
         PublishedReports.readRollbacks(reports, startTime));
   }

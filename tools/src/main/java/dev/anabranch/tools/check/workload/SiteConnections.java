@@ -1,5 +1,10 @@
 package dev.anabranch.tools.check.workload;
 
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import com.google.common.collect.ImmutableListMultimap;
 import dev.anabranch.tools.client.SiteClient;
 import io.grpc.ClientInterceptor;
@@ -24,6 +29,7 @@ public final class SiteConnections implements AutoCloseable {
           Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED, Status.Code.RESOURCE_EXHAUSTED);
 
   private final ImmutableListMultimap<String, SiteClient> clientsBySite;
+  private final Set<String> lostSites = ConcurrentHashMap.newKeySet();
 
   SiteConnections(
       Deployment deployment, Function<String, List<ClientInterceptor>> interceptorsOfSite) {
@@ -48,8 +54,13 @@ public final class SiteConnections implements AutoCloseable {
         || failure.getCause() instanceof ClosedChannelException;
   }
 
+  /** Omits {@code site} from {@link #getSites}, because it never returns. */
+  void removeSite(String site) {
+    lostSites.add(site);
+  }
+
   public List<String> getSites() {
-    return clientsBySite.keySet().asList();
+    return clientsBySite.keySet().stream().filter(site -> !lostSites.contains(site)).toList();
   }
 
   public List<SiteClient> getAllClients() {
@@ -87,6 +98,20 @@ public final class SiteConnections implements AutoCloseable {
   /** Like {@link #callSite}, but tries the sites in turn until one is active. */
   public <T> T callActiveSite(Function<SiteClient, T> call) {
     return callWithRetries(getSites(), call);
+  }
+
+  /** Returns the runs at {@code site} whose workflow IDs begin with {@code prefix}. */
+  List<WorkflowExecutionInfo> listRuns(String site, String prefix) {
+    ListWorkflowExecutionsRequest.Builder request = ListWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(pickClient(site).getNamespace())
+            .setQuery("WorkflowId STARTS_WITH '" + prefix + "'");
+    List<WorkflowExecutionInfo> runs = new ArrayList<>();
+    do {
+      ListWorkflowExecutionsResponse page = callSite(site, client -> client.getWorkflowService().listWorkflowExecutions(request.build()));
+      runs.addAll(page.getExecutionsList());
+      request.setNextPageToken(page.getNextPageToken());
+    } while (!request.getNextPageToken().isEmpty());
+    return runs;
   }
 
   @Override

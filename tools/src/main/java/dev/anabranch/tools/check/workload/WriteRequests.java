@@ -1,5 +1,9 @@
 package dev.anabranch.tools.check.workload;
 
+import io.temporal.api.batch.v1.BatchOperationTermination;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import com.google.protobuf.Duration;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.tools.check.record.SdkPayloads;
@@ -25,14 +29,18 @@ record WriteRequests(String namespace, String taskQueue) {
       Durations.fromMillis(CheckedWorkflowRunner.TASK_TIMEOUT.toMillis());
 
   StartWorkflowExecutionRequest createStart(String workflowId, Parameters parameters) {
+    return createStart(workflowId, CheckedWorkflow.TYPE, parameters);
+  }
+
+  StartWorkflowExecutionRequest createStart(String workflowId, String workflowType, Object input) {
     return StartWorkflowExecutionRequest.newBuilder()
         .setNamespace(namespace)
         .setWorkflowId(workflowId)
         .setRequestId("start-" + workflowId)
-        .setWorkflowType(WorkflowType.newBuilder().setName(CheckedWorkflow.TYPE))
+        .setWorkflowType(WorkflowType.newBuilder().setName(workflowType))
         .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue))
         .setWorkflowTaskTimeout(TASK_TIMEOUT)
-        .setInput(SdkPayloads.encodeValue(parameters))
+        .setInput(SdkPayloads.encodeValue(input))
         .build();
   }
 
@@ -55,14 +63,12 @@ record WriteRequests(String namespace, String taskQueue) {
 
   SignalWithStartWorkflowExecutionRequest createSignalWithStart(
       String workflowId, String inputId, Parameters parameters) {
-    return SignalWithStartWorkflowExecutionRequest.newBuilder()
-        .setNamespace(namespace)
-        .setWorkflowId(workflowId)
-        .setRequestId(inputId)
-        .setWorkflowType(WorkflowType.newBuilder().setName(CheckedWorkflow.TYPE))
-        .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue))
-        .setWorkflowTaskTimeout(TASK_TIMEOUT)
-        .setInput(SdkPayloads.encodeValue(parameters))
+    return addSignal(createStart(workflowId, parameters), inputId);
+  }
+
+  static SignalWithStartWorkflowExecutionRequest addSignal(StartWorkflowExecutionRequest start, String inputId) {
+    return SignalWithStartWorkflowExecutionRequest.newBuilder().setNamespace(start.getNamespace()).setWorkflowId(start.getWorkflowId()).setRequestId(inputId)
+    .setWorkflowType(start.getWorkflowType()).setTaskQueue(start.getTaskQueue()).setWorkflowTaskTimeout(start.getWorkflowTaskTimeout()).setInput(start.getInput())
         .setSignalName(CheckedWorkflow.INPUT_SIGNAL)
         .setSignalInput(SdkPayloads.encodeValue(inputId))
         .build();
@@ -93,6 +99,22 @@ record WriteRequests(String namespace, String taskQueue) {
         .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
         .setReason("check")
         .build();
+  }
+
+  RequestCancelWorkflowExecutionRequest createCancellation(String workflowId, String requestId) {
+    return RequestCancelWorkflowExecutionRequest.newBuilder().setNamespace(namespace)
+        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId)).setRequestId(requestId).setReason(requestId).build();
+  }
+
+  DeleteWorkflowExecutionRequest createDeletion(String workflowId) {
+    return DeleteWorkflowExecutionRequest.newBuilder().setNamespace(namespace)
+        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId)).build();
+  }
+
+  StartBatchOperationRequest createBatchTermination(String workflowId, String jobId) {
+    return StartBatchOperationRequest.newBuilder().setNamespace(namespace).setJobId(jobId).setReason(jobId)
+        .setVisibilityQuery("WorkflowId = '" + workflowId + "'")
+        .setTerminationOperation(BatchOperationTermination.getDefaultInstance()).build();
   }
 
   ResetWorkflowExecutionRequest createReset(WorkflowExecution run, long taskFinishEventId) {

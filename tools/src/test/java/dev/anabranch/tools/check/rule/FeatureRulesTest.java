@@ -1,5 +1,6 @@
 package dev.anabranch.tools.check.rule;
 
+import dev.anabranch.tools.check.record.ControlRecord;
 import static dev.anabranch.tools.check.rule.RecordBuilder.createCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -235,7 +236,7 @@ class FeatureRulesTest {
         ImmutableListMultimap.<String, FinalRun>builder().putAll("east", runs).build(),
         new PublishedReports(
             DescribeNamespaceResponse.getDefaultInstance(), rollbacks.build(), Set.of()),
-        new RetentionRecord(RETENTION, views, Map.of("expiring", CLOSE_MILLIS), rollbacks.build()),
+        new RetentionRecord(RETENTION, views, Map.of("expiring", CLOSE_MILLIS), rollbacks.build()), ControlRecord.EMPTY,
         Duration.ZERO);
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.check.rule;
 
+import dev.anabranch.tools.check.record.ControlRecord;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.util.Timestamps;
@@ -64,7 +65,8 @@ final class RecordBuilder {
   final Set<String> lateSignals = new HashSet<>();
   final RollbackRecord.Builder rollback = createRollback();
   final DescribeNamespaceResponse.Builder namespace = createNamespace();
-  int eventCountAtWest = Integer.MAX_VALUE;
+  ControlRecord control = ControlRecord.EMPTY;
+ int eventCountAtWest = Integer.MAX_VALUE;
 
   RecordBuilder() {
     StepDispatch repeatedStep = createDispatch("west", 11_000, "second", FIRST_RESULT);
@@ -154,7 +156,7 @@ final class RecordBuilder {
             namespace.build(),
             ImmutableListMultimap.of(WORKFLOW_ID, new SiteRollback("east", rollback.build())),
             lateSignals),
-        RetentionRecord.EMPTY,
+        RetentionRecord.EMPTY, control,
         Duration.ZERO);
   }
 

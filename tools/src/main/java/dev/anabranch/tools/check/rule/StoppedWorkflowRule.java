@@ -1,0 +1,76 @@
+package dev.anabranch.tools.check.rule;
+
+import java.util.ArrayList;
+import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.ControlRecord;
+import java.util.List;
+import com.google.common.collect.Multimaps;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import java.util.Set;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.tools.check.record.ControlRecord.Answer;
+import dev.anabranch.tools.check.record.ControlRecord.Kind;
+import dev.anabranch.tools.check.record.ControlRecord.Operation;
+import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
+
+/**
+ * No step is dispatched after an acknowledged termination, deletion, reset or replacement of its
+ * run, and no earlier request opens a run after an acknowledged stop. The step of an update or a
+ * cancellation runs only on the winning branch.
+ */
+final class StoppedWorkflowRule implements Rule {
+  @Override
+  public List<String> findViolations(CheckRecord record) {
+    ControlRecord control = record.control();
+    List<String> violations = new ArrayList<>();
+    var executionsByWorkflowId = Multimaps.index(control.executions(), StepExecution::workflowId);
+    for (Operation operation : control.listOperations(Answer.ACKNOWLEDGED)) {
+      long answerMillis = operation.call().endMillis() + record.clockTolerance().toMillis();
+      List<StepExecution> steps = executionsByWorkflowId.get(operation.targetId());
+      steps.stream()
+          .filter(step -> step.startedMillis() > answerMillis && terminatesRun(operation, step.runId(), steps))
+          .findFirst()
+          .ifPresent(step -> violations.add(step + " was dispatched after " + operation));
+      if (isStop(operation.kind()) && hasOpenRun(control, operation)) {
+        violations.add("a run is open after " + operation);
+      }
+    }
+    Set<String> deletedIds = ControlOperationRule.listDeletedIds(control);
+    control.executions().stream()
+        .filter(step -> !step.input().equals(ControlRecord.REGULAR_STEP_INPUT))
+        .filter(step -> !deletedIds.contains(step.workflowId()) && !isInFinalHistory(control, step))
+        .forEach(step -> violations.add(step + " followed a control operation that rolled back"));
+    return violations;
+  }
+
+  static boolean hasOpenRun(ControlRecord control, Operation operation) {
+    return control.listRuns(operation.targetId()).stream()
+        .map(run -> run.events().getLast())
+        .anyMatch(
+            event ->
+                !event.hasWorkflowExecutionTerminatedEventAttributes()
+                    && !event.hasWorkflowExecutionCanceledEventAttributes());
+  }
+
+  private static boolean isStop(Kind kind) {
+    return kind == Kind.CANCELLATION || kind == Kind.TERMINATION || kind == Kind.DELETION || kind == Kind.BATCH_TERMINATION;
+  }
+
+  private static boolean terminatesRun(Operation operation, String runId, List<StepExecution> steps) {
+    return switch (operation.kind()) {
+      case TERMINATION, DELETION -> true;
+      case RESET, REPLACEMENT ->
+          steps.stream().anyMatch(step -> step.runId().equals(runId) && step.startedMillis() < operation.call().startMillis());
+      default -> false;
+    };
+  }
+
+  private static boolean isInFinalHistory(ControlRecord control, StepExecution step) {
+    return control.listRuns(step.workflowId()).stream()
+        .filter(run -> run.runId().equals(step.runId()))
+        .flatMap(run -> run.events().stream())
+        .filter(event -> Timestamps.toMillis(event.getEventTime()) == step.scheduledMillis())
+        .map(event -> event.getActivityTaskScheduledEventAttributes().getInput())
+        .anyMatch(input -> SdkPayloads.decodeText(input).equals(step.input()));
+  }
+}
