@@ -1,6 +1,5 @@
 package dev.anabranch.cli.tool;
 
-import dev.anabranch.tools.check.scenario.SiteOutage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +23,7 @@ import dev.anabranch.tools.check.scenario.OverloadScenario;
 import dev.anabranch.tools.check.scenario.PaymentScenario;
 import dev.anabranch.tools.check.scenario.ResizeScenario;
 import dev.anabranch.tools.check.scenario.SalvageScenario;
+import dev.anabranch.tools.check.scenario.SiteOutage;
 import dev.anabranch.tools.check.scenario.SlowNodeScenario;
 import dev.anabranch.tools.check.scenario.SoakScenario;
 import dev.anabranch.tools.check.scenario.StrandedStormScenario;
@@ -206,10 +206,13 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--outage",
       paramLabel = "DURATION",
-      description = "failover: also hold replication for 20 s, and kill the active site for this long.")
+      description =
+          "failover: also hold replication for 20 s, and kill the active site for this long.")
   private @Nullable Duration outage;
 
-  @Option(names = "--retire", description = "failover: retire the killed site after --outage, instead of restarting it.")
+  @Option(
+      names = "--retire",
+      description = "failover: retire the killed site after --outage, instead of restarting it.")
   private boolean isOutagePermanent;
 
   @Mixin private OutputOptions output;
@@ -245,7 +248,9 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         (previousRelease != null) == (scenario == ScenarioName.UPGRADE),
         "--previous-release is required for the scenario upgrade, and not allowed for the others");
-    checkArgument(outage == null || scenario == ScenarioName.FAILOVER, "--outage applies only to the scenario failover");
+    checkArgument(
+        outage == null || scenario == ScenarioName.FAILOVER,
+        "--outage applies only to the scenario failover");
     checkArgument(outage != null || !isOutagePermanent, "--retire requires --outage");
     WorkDirectory workDirectory = WorkDirectory.create(directory, "check");
     CheckReport report =
@@ -264,7 +269,11 @@ public final class CheckCommand implements Callable<Integer> {
   private CheckReport runScenario(Checker checker) throws IOException {
     List<NodeFault> faults = nodeFaults.isEmpty() ? List.of(NodeFault.values()) : nodeFaults;
     return switch (scenario) {
-      case FAILOVER -> checkLocally(checker, new FailoverScenario(outage == null ? null : new SiteOutage(outage, isOutagePermanent)));
+      case FAILOVER ->
+          checkLocally(
+              checker,
+              new FailoverScenario(
+                  outage == null ? null : new SiteOutage(outage, isOutagePermanent)));
       case FAILOVER_AT_PEAK -> {
         FailoverAtPeakScenario failover = new FailoverAtPeakScenario(stepsPerSecond, pollerCount);
         yield sites.isEmpty()

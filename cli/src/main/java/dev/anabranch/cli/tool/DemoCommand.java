@@ -67,8 +67,10 @@ public final class DemoCommand implements Callable<Integer> {
         "Payments repeated",
         "%d of %d; these steps have multi-site durability"
             .formatted(report.repeatedPaymentCount(), report.paymentCount()));
-    table.addRow("Shipments canceled", report.canceledShipmentCount() + " more; no acknowledged cancellation rolled back");
- table.print(writer);
+    table.addRow(
+        "Shipments canceled",
+        report.canceledShipmentCount() + " more; no acknowledged cancellation rolled back");
+    table.print(writer);
     writer.printf("%nThe history tree of %s:%n", report.forkedWorkflowId());
     BranchTreePrinter.printTree(report.forkedHistory(), writer);
     writer.println();

@@ -19,8 +19,8 @@ class DemoIT {
 
     assertThat(report.get("failures")).isEmpty();
     // Each of the two canceled shipments has a hold and no capture.
- assertThat(report.get("paymentCount").asInt()).isEqualTo(68);
- assertThat(report.get("canceledShipmentCount").asInt()).isEqualTo(2);
+    assertThat(report.get("paymentCount").asInt()).isEqualTo(68);
+    assertThat(report.get("canceledShipmentCount").asInt()).isEqualTo(2);
     assertThat(report.get("repeatedPaymentCount").asInt(-1)).isZero();
     assertThat(report.get("strandedEventCount").asInt()).isPositive();
     assertThat(report.at("/rollbacks/reinjectedInputCount").asInt()).isGreaterThanOrEqualTo(20);

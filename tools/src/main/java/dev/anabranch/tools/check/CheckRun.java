@@ -1,11 +1,10 @@
 package dev.anabranch.tools.check;
 
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.tools.check.record.Outage;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.tools.check.CheckReport.Measurement;
 import dev.anabranch.tools.check.record.Isolation;
 import dev.anabranch.tools.check.record.Observation;
+import dev.anabranch.tools.check.record.Outage;
 import dev.anabranch.tools.check.workload.CheckWorkload;
 import dev.anabranch.tools.check.workload.Deployment;
 import dev.anabranch.tools.check.workload.SiteConnections;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A check in progress: what a scenario can call, and what it adds to the report. */
 public final class CheckRun {
@@ -39,7 +39,7 @@ public final class CheckRun {
   private final CheckWorkload workload;
   private final ProgressLog log;
   private final RandomGenerator random;
-  
+
   private final List<Isolation> isolations = new ArrayList<>();
   private final List<Measurement> measurements = new ArrayList<>();
   private final Map<String, Long> counts = new LinkedHashMap<>();

@@ -100,7 +100,8 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         faults.injectFaults(run);
         finishWorkload(workload, run);
         run.checkUnstoredEvents();
-        return judgeRecord(name, collectRecord(workload, run, clockTolerance).omitLostWindow(), run);
+        return judgeRecord(
+            name, collectRecord(workload, run, clockTolerance).omitLostWindow(), run);
       } catch (IOException | StatusRuntimeException failure) {
         run.addError("the check could not finish: " + failure.getMessage());
         return new CheckReport(

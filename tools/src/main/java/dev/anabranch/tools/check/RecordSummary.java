@@ -1,8 +1,5 @@
 package dev.anabranch.tools.check;
 
-import dev.anabranch.tools.check.rule.ControlAvailabilityRule;
-import dev.anabranch.tools.check.record.ControlRecord;
-import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
@@ -10,9 +7,11 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.ControlRecord;
 import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.PublishedReports.SiteRollback;
+import dev.anabranch.tools.check.rule.ControlAvailabilityRule;
 import dev.anabranch.tools.client.RollbackTotals;
 import io.temporal.api.enums.v1.EventType;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Presents a record: as counts for the report, and in full for debugging. */
 final class RecordSummary {
@@ -116,7 +116,9 @@ final class RecordSummary {
     if (control.outage() != null) {
       var operations = ControlAvailabilityRule.listCoveredOperations(control);
       counts.put("control operations outside hold and failover", (long) operations.size());
-      counts.put("failures of those operations", operations.stream().filter(ControlAvailabilityRule::hasFailed).count());
+      counts.put(
+          "failures of those operations",
+          operations.stream().filter(ControlAvailabilityRule::hasFailed).count());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.demo;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Maps;
 import dev.anabranch.examples.shipment.InMemoryPartners;
 import dev.anabranch.examples.shipment.Receipt;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs shipments on three sites, kills the active site, brings it back and checks the outcome. */
 public final class Demo {
@@ -45,7 +45,7 @@ public final class Demo {
   private final List<DemoShipment> lateShipments;
 
   private final DemoCancellations cancellations;
- private final InMemoryPartners partners = new InMemoryPartners();
+  private final InMemoryPartners partners = new InMemoryPartners();
   private final Map<String, SiteClient> clientsBySite = new HashMap<>();
   private final DeploymentReports reports = new DeploymentReports(SITES, this::getClient, TIMEOUT);
   private final List<String> failures = new CopyOnWriteArrayList<>();
@@ -58,7 +58,7 @@ public final class Demo {
     int earlyCount = shipmentCount - shipmentCount / 10;
     shipments = new ArrayList<>(allShipments.subList(0, earlyCount));
     lateShipments = allShipments.subList(earlyCount, shipmentCount);
- cancellations = new DemoCancellations(shipmentCount + 1, log, failures);
+    cancellations = new DemoCancellations(shipmentCount + 1, log, failures);
   }
 
   public static DemoReport runDemo(Path directory, int basePort, int shipmentCount, ProgressLog log)
@@ -96,9 +96,9 @@ public final class Demo {
     markPaymentSteps();
     startShipments();
     cancellations.cancelBeforeHold(getClient(FIRST_SITE));
- long strandedEventCount = strandSignals();
+    long strandedEventCount = strandSignals();
     strandOrders();
- cancellations.cancelDuringHold(getClient(FIRST_SITE));
+    cancellations.cancelDuringHold(getClient(FIRST_SITE));
 
     log.printLine("Killing all nodes of %s with SIGKILL", FIRST_SITE);
     long killNanos = System.nanoTime();
@@ -109,7 +109,7 @@ public final class Demo {
     log.printLine("%s has taken over by itself, after %.1f s", newSite, takeoverSeconds);
 
     cancellations.checkAfterTakeover(newSite, getClient(newSite));
- forkHistories(newSite);
+    forkHistories(newSite);
     repeatOrders(newSite);
     restartFirstSite();
     deliverShipments(newSite);
@@ -151,7 +151,9 @@ public final class Demo {
   }
 
   private void startShipments() throws IOException {
-    log.printLine("Starting %d shipments at %s", listAllShipments().size(), FIRST_SITE); Parallel.runForEach(listAllShipments(), CONCURRENCY, shipment -> shipment.start(getClient(FIRST_SITE)));
+    log.printLine("Starting %d shipments at %s", listAllShipments().size(), FIRST_SITE);
+    Parallel.runForEach(
+        listAllShipments(), CONCURRENCY, shipment -> shipment.start(getClient(FIRST_SITE)));
     waitForSteps();
     reports.waitUntilReplicated();
     log.printLine("All have a payment hold, a customs filing and a booking, stored at 3 sites");
@@ -206,7 +208,9 @@ public final class Demo {
 
   private void compareHistories() throws IOException {
     log.printLine("Comparing every history at the 3 sites");
-    reports.waitUntilReconciled(); Parallel.runForEach(listAllShipments(),
+    reports.waitUntilReconciled();
+    Parallel.runForEach(
+        listAllShipments(),
         CONCURRENCY,
         shipment -> {
           String workflowId = shipment.getWorkflowId();
@@ -232,8 +236,9 @@ public final class Demo {
     if (countRepetitions(paymentCounts) > 0) {
       failures.add(countRepetitions(paymentCounts) + " payments were repeated");
     }
-    int canceledCount = cancellations.countCanceledShipments(getClient(FIRST_SITE), requestCounts.keySet());
- String forkedWorkflowId = shipments.getFirst().getWorkflowId();
+    int canceledCount =
+        cancellations.countCanceledShipments(getClient(FIRST_SITE), requestCounts.keySet());
+    String forkedWorkflowId = shipments.getFirst().getWorkflowId();
     DescribeBranchesRequest request =
         DescribeBranchesRequest.newBuilder()
             .setNamespace(LocalCluster.NAMESPACE)
@@ -249,7 +254,9 @@ public final class Demo {
         requestCounts.size(),
         countRepetitions(requestCounts),
         paymentCounts.size(),
-        countRepetitions(paymentCounts), canceledCount, forkedWorkflowId,
+        countRepetitions(paymentCounts),
+        canceledCount,
+        forkedWorkflowId,
         getClient(FIRST_SITE).getAdminService().describeBranches(request),
         List.copyOf(failures));
   }
@@ -265,7 +272,8 @@ public final class Demo {
   }
 
   private void waitForSteps() throws IOException {
-    int expectedCount = listAllShipments().stream().mapToInt(DemoShipment::getExpectedStepCount).sum();
+    int expectedCount =
+        listAllShipments().stream().mapToInt(DemoShipment::getExpectedStepCount).sum();
     Polling.waitUntil(
         expectedCount + " steps",
         TIMEOUT,
@@ -273,10 +281,10 @@ public final class Demo {
   }
 
   private List<DemoShipment> listAllShipments() {
- return Stream.concat(shipments.stream(), cancellations.getShipments().stream()).toList();
- }
+    return Stream.concat(shipments.stream(), cancellations.getShipments().stream()).toList();
+  }
 
- private SiteClient getClient(String site) {
+  private SiteClient getClient(String site) {
     return Objects.requireNonNull(clientsBySite.get(site));
   }
 }

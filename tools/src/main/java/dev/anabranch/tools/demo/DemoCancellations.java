@@ -1,13 +1,13 @@
 package dev.anabranch.tools.demo;
 
-import java.time.Duration;
-import java.util.List;
 import dev.anabranch.tools.client.ProgressLog;
-import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
-import java.util.Set;
 import dev.anabranch.tools.client.SiteClient;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Two shipments that their customers cancel. The first cancellation is acknowledged before the site
@@ -34,25 +34,34 @@ final class DemoCancellations {
 
   void cancelBeforeHold(SiteClient site) {
     confirmedShipment.cancel(site);
-    log.printLine("Canceled %s; the answer came once a second site had stored that", confirmedShipment.getWorkflowId());
+    log.printLine(
+        "Canceled %s; the answer came once a second site had stored that",
+        confirmedShipment.getWorkflowId());
   }
 
   void cancelDuringHold(SiteClient site) {
     String workflowId = repeatedShipment.getWorkflowId();
-    var request = RequestCancelWorkflowExecutionRequest.newBuilder().setNamespace(site.getNamespace());
+    var request =
+        RequestCancelWorkflowExecutionRequest.newBuilder().setNamespace(site.getNamespace());
     request.getWorkflowExecutionBuilder().setWorkflowId(workflowId);
     try {
-      site.getWorkflowService().withDeadlineAfter(HELD_CALL_TIMEOUT).requestCancelWorkflowExecution(request.build());
-      failures.add("the cancellation of " + workflowId + " was acknowledged while replication was held");
+      site.getWorkflowService()
+          .withDeadlineAfter(HELD_CALL_TIMEOUT)
+          .requestCancelWorkflowExecution(request.build());
+      failures.add(
+          "the cancellation of " + workflowId + " was acknowledged while replication was held");
     } catch (StatusRuntimeException failure) {
-      log.printLine("Canceling %s gets %s, because that could still roll back", workflowId, failure.getStatus().getCode());
+      log.printLine(
+          "Canceling %s gets %s, because that could still roll back",
+          workflowId, failure.getStatus().getCode());
     }
   }
 
   /** Call it while the site that received the cancellations is down. */
   void checkAfterTakeover(String siteName, SiteClient site) {
     String workflowId = confirmedShipment.getWorkflowId();
-    if (hasEvent(site, confirmedShipment, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)) {
+    if (hasEvent(
+        site, confirmedShipment, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)) {
       log.printLine("The cancellation of %s has survived: %s has it", workflowId, siteName);
     } else {
       failures.add(siteName + " lacks the acknowledged cancellation of " + workflowId);
@@ -76,6 +85,7 @@ final class DemoCancellations {
   }
 
   private static boolean hasEvent(SiteClient site, DemoShipment shipment, EventType type) {
-    return site.readHistory(shipment.getWorkflowId(), "").stream().anyMatch(event -> event.getEventType() == type);
+    return site.readHistory(shipment.getWorkflowId(), "").stream()
+        .anyMatch(event -> event.getEventType() == type);
   }
 }

@@ -26,7 +26,8 @@ public record DemoReport(
     int stepCount,
     int repeatedStepCount,
     int paymentCount,
-    int repeatedPaymentCount, int canceledShipmentCount,
+    int repeatedPaymentCount,
+    int canceledShipmentCount,
     String forkedWorkflowId,
     @JsonIgnore DescribeBranchesResponse forkedHistory,
     List<String> failures) {}

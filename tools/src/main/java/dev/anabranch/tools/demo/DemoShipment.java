@@ -43,10 +43,10 @@ final class DemoShipment {
   }
 
   void cancel(SiteClient site) {
- WorkflowStub.fromTyped(createStub(site)).cancel();
- }
+    WorkflowStub.fromTyped(createStub(site)).cancel();
+  }
 
- void reportLocation(SiteClient site, String location) {
+  void reportLocation(SiteClient site, String location) {
     boolean delivered = location.equals(shipment.destination());
     createStub(site).reportTracking(new TrackingEvent(location, delivered));
     acceptedLocations.add(location);

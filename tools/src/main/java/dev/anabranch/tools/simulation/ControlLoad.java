@@ -1,20 +1,9 @@
 package dev.anabranch.tools.simulation;
 
-import dev.anabranch.tools.simulation.worker.Commands;
-import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
-import java.time.Duration;
-import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
-import dev.anabranch.tools.simulation.client.JobRequests;
-import java.util.List;
-import io.temporal.api.common.v1.Payloads;
-import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import java.util.SplittableRandom;
-import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import io.temporal.api.common.v1.WorkflowExecution;
-import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
+import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED;
+import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_FAIL;
+import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING;
+import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getCreateScheduleMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteScheduleMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
@@ -31,12 +20,24 @@ import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminat
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateActivityOptionsMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateScheduleMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
-import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED;
-import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_FAIL;
-import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING;
-import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
+
+import dev.anabranch.tools.simulation.client.JobRequests;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.worker.Commands;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
+import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * Adds control operations of every kind, among starts and signals. The workflow IDs change over
@@ -49,7 +50,11 @@ final class ControlLoad {
   private static final int MAX_FOLLOW_UP_MILLIS = 1_500;
   private static final int SCHEDULE_ACTION_COUNT = 2;
   private static final List<String> UPDATE_NAMES =
-      List.of("amend", Commands.REJECTED_UPDATE_NAME, Commands.ACTIVITY_UPDATE_NAME, Commands.ACTIVITY_UPDATE_NAME);
+      List.of(
+          "amend",
+          Commands.REJECTED_UPDATE_NAME,
+          Commands.ACTIVITY_UPDATE_NAME,
+          Commands.ACTIVITY_UPDATE_NAME);
   private static final List<WorkflowIdConflictPolicy> CONFLICT_POLICIES =
       List.of(
           WORKFLOW_ID_CONFLICT_POLICY_FAIL,
@@ -101,7 +106,9 @@ final class ControlLoad {
             random,
             List.of(Operation.values()),
             operation ->
-                operation == Operation.START || operation == Operation.SIGNAL || random.nextInt(3) > 0
+                operation == Operation.START
+                        || operation == Operation.SIGNAL
+                        || random.nextInt(3) > 0
                     ? operation.weight
                     : 0);
   }
@@ -122,11 +129,14 @@ final class ControlLoad {
       case START -> workload.sendWrite(getStartWorkflowExecutionMethod(), drawStart(workflowId));
       case SIGNAL ->
           workload.sendWrite(
-              getSignalWorkflowExecutionMethod(), requests.createSignal(workflowId, drawSignalName()));
+              getSignalWorkflowExecutionMethod(),
+              requests.createSignal(workflowId, drawSignalName()));
       case SIGNAL_WITH_START -> sendSignalWithStart(workflowId);
-      case UPDATE -> sendUpdate(drawUpdate(workflowId).setWorkflowExecution(drawTarget(workflowId)).build());
+      case UPDATE ->
+          sendUpdate(drawUpdate(workflowId).setWorkflowExecution(drawTarget(workflowId)).build());
       case UPDATE_WITH_START -> {
-        var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(requests.getNamespace());
+        var request =
+            ExecuteMultiOperationRequest.newBuilder().setNamespace(requests.getNamespace());
         request.addOperationsBuilder().setStartWorkflow(drawStart(workflowId));
         request.addOperationsBuilder().setUpdateWorkflow(drawUpdate(workflowId));
         workload.sendWrite(getExecuteMultiOperationMethod(), request.build());
@@ -134,14 +144,19 @@ final class ControlLoad {
       case CANCEL ->
           workload.sendWrite(
               getRequestCancelWorkflowExecutionMethod(),
-              requests.createCancel(workflowId).toBuilder().setWorkflowExecution(drawTarget(workflowId)).build());
+              requests.createCancel(workflowId).toBuilder()
+                  .setWorkflowExecution(drawTarget(workflowId))
+                  .build());
       case TERMINATE ->
           workload.sendWrite(
               getTerminateWorkflowExecutionMethod(),
-              requests.createTerminate(workflowId).toBuilder().setWorkflowExecution(drawTarget(workflowId)).build());
+              requests.createTerminate(workflowId).toBuilder()
+                  .setWorkflowExecution(drawTarget(workflowId))
+                  .build());
       case RESET -> workload.resetWorkflow(workflowId);
       case DELETE ->
-          workload.sendWrite(getDeleteWorkflowExecutionMethod(), requests.createDelete(drawTarget(workflowId)));
+          workload.sendWrite(
+              getDeleteWorkflowExecutionMethod(), requests.createDelete(drawTarget(workflowId)));
       case UPDATE_ACTIVITY_OPTIONS ->
           workload.sendWrite(
               getUpdateActivityOptionsMethod(),
@@ -152,7 +167,8 @@ final class ControlLoad {
   }
 
   private void sendSignalWithStart(String workflowId) {
-    var request = requests.createSignalWithStart(workflowId, drawInput(), drawSignalName()).toBuilder();
+    var request =
+        requests.createSignalWithStart(workflowId, drawInput(), drawSignalName()).toBuilder();
     if (random.nextInt(5) == 0) {
       request.setWorkflowIdConflictPolicy(WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING);
     }
@@ -177,14 +193,23 @@ final class ControlLoad {
   private void changeSchedule(String scheduleId) {
     CreateScheduleRequest creation =
         requests.createSchedule(
-            scheduleId, drawInput(), Duration.ofSeconds(random.nextInt(1, 4)), SCHEDULE_ACTION_COUNT);
+            scheduleId,
+            drawInput(),
+            Duration.ofSeconds(random.nextInt(1, 4)),
+            SCHEDULE_ACTION_COUNT);
     switch (random.nextInt(8)) {
-      case 0 -> workload.sendWrite(getDeleteScheduleMethod(), jobRequests.createScheduleDeletion(scheduleId));
-      case 1 -> workload.sendWrite(getPatchScheduleMethod(), jobRequests.createScheduleTrigger(scheduleId));
+      case 0 ->
+          workload.sendWrite(
+              getDeleteScheduleMethod(), jobRequests.createScheduleDeletion(scheduleId));
+      case 1 ->
+          workload.sendWrite(
+              getPatchScheduleMethod(), jobRequests.createScheduleTrigger(scheduleId));
       case 2, 3 ->
           workload.sendWrite(
-              getPatchScheduleMethod(), jobRequests.createSchedulePause(scheduleId, random.nextBoolean()));
-      case 4 -> workload.sendWrite(getUpdateScheduleMethod(), jobRequests.createScheduleUpdate(creation));
+              getPatchScheduleMethod(),
+              jobRequests.createSchedulePause(scheduleId, random.nextBoolean()));
+      case 4 ->
+          workload.sendWrite(getUpdateScheduleMethod(), jobRequests.createScheduleUpdate(creation));
       default -> workload.sendWrite(getCreateScheduleMethod(), creation);
     }
   }
@@ -193,7 +218,8 @@ final class ControlLoad {
   private void startBatch(String workflowId) {
     StartBatchOperationRequest.Builder batch = jobRequests.createBatch();
     if (random.nextBoolean()) {
-      batch.setVisibilityQuery("WorkflowId IN ('%s', '%s')".formatted(workflowId, drawWorkflowId()));
+      batch.setVisibilityQuery(
+          "WorkflowId IN ('%s', '%s')".formatted(workflowId, drawWorkflowId()));
     } else {
       batch.addExecutions(drawTarget(workflowId));
     }
@@ -207,7 +233,9 @@ final class ControlLoad {
     if (random.nextInt(4) == 0) {
       workload.scheduleOperation(
           drawDuration(MAX_INTERVAL_MILLIS),
-          () -> workload.sendWrite(getStopBatchOperationMethod(), jobRequests.createBatchStop(batch.getJobId())));
+          () ->
+              workload.sendWrite(
+                  getStopBatchOperationMethod(), jobRequests.createBatchStop(batch.getJobId())));
     }
   }
 
@@ -218,9 +246,14 @@ final class ControlLoad {
   }
 
   private UpdateWorkflowExecutionRequest.Builder drawUpdate(String workflowId) {
-    var update = requests.createUpdate(workflowId, WeightedChoice.drawUniformly(random, UPDATE_NAMES)).toBuilder();
+    var update =
+        requests
+            .createUpdate(workflowId, WeightedChoice.drawUniformly(random, UPDATE_NAMES))
+            .toBuilder();
     if (random.nextInt(3) == 0) {
-      update.getWaitPolicyBuilder().setLifecycleStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED);
+      update
+          .getWaitPolicyBuilder()
+          .setLifecycleStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED);
     }
     return update;
   }
@@ -237,12 +270,16 @@ final class ControlLoad {
   }
 
   private WorkflowExecution drawTarget(String workflowId) {
-    return random.nextBoolean() ? RequestFactory.createExecution(workflowId, "") : workload.drawExecution(workflowId);
+    return random.nextBoolean()
+        ? RequestFactory.createExecution(workflowId, "")
+        : workload.drawExecution(workflowId);
   }
 
   private String drawWorkflowId() {
     int firstIndex = operationCount / OPERATIONS_PER_NEW_WORKFLOW;
-    return Scenario.NAMESPACE + "-control-" + (firstIndex + random.nextInt(CONCURRENT_WORKFLOW_COUNT));
+    return Scenario.NAMESPACE
+        + "-control-"
+        + (firstIndex + random.nextInt(CONCURRENT_WORKFLOW_COUNT));
   }
 
   private String drawSignalName() {

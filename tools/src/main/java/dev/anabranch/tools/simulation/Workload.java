@@ -149,7 +149,13 @@ final class Workload {
 
   /** Runs {@code operation} after {@code delay}, unless the workload has stopped by then. */
   void scheduleOperation(Duration delay, Runnable operation) {
-    scheduler.schedule(delay, () -> { if (!isStopped) { operation.run(); } });
+    scheduler.schedule(
+        delay,
+        () -> {
+          if (!isStopped) {
+            operation.run();
+          }
+        });
   }
 
   String getBusiestWorkflowId() {

@@ -1,11 +1,11 @@
 package dev.anabranch.tools.check.record;
 
-import java.util.Comparator;
-import dev.anabranch.protocol.admin.LagWindow;
-import com.google.protobuf.util.Timestamps;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.admin.LagWindow;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -52,9 +52,13 @@ public record CheckRecord(
             .orElse(Long.MAX_VALUE);
     List<Observation> remaining =
         observations.stream()
-            .filter(observation -> observation.call().endMillis() < windowStartMillis || !isLostInOutage(observation, outage))
+            .filter(
+                observation ->
+                    observation.call().endMillis() < windowStartMillis
+                        || !isLostInOutage(observation, outage))
             .toList();
-    return new CheckRecord(remaining, isolations, finalRunsBySite, reports, retention, control, clockTolerance);
+    return new CheckRecord(
+        remaining, isolations, finalRunsBySite, reports, retention, control, clockTolerance);
   }
 
   private static boolean isLostInOutage(Observation observation, Outage outage) {
@@ -64,7 +68,9 @@ public record CheckRecord(
       // A standby relays a completion.
       case Observation.SavedStep step -> step.call().startMillis() <= outage.killMillis();
       case Observation.Write write ->
-          isAtLostSite && (write.kind() == Observation.WriteKind.START || write.kind() == Observation.WriteKind.SIGNAL);
+          isAtLostSite
+              && (write.kind() == Observation.WriteKind.START
+                  || write.kind() == Observation.WriteKind.SIGNAL);
       default -> isAtLostSite;
     };
   }

@@ -2,8 +2,9 @@ package dev.anabranch.tools.check.record;
 
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the clients of control operations and their workers saw. The operations on one workflow or
  * schedule are sequential.
@@ -16,7 +17,8 @@ public record ControlRecord(
     List<StepExecution> executions,
     List<FinalRun> finalRuns,
     @Nullable Outage outage) {
-  public static final ControlRecord EMPTY = new ControlRecord(List.of(), List.of(), List.of(), null);
+  public static final ControlRecord EMPTY =
+      new ControlRecord(List.of(), List.of(), List.of(), null);
 
   /** The input of a step that no control operation has caused. */
   public static final String REGULAR_STEP_INPUT = "regular";
@@ -64,7 +66,13 @@ public record ControlRecord(
    * @param failedSites the sites at which an attempt had an unknown outcome
    */
   public record Operation(
-      Kind kind, String targetId, String id, Call call, Answer answer, String result, Set<String> failedSites) {
+      Kind kind,
+      String targetId,
+      String id,
+      Call call,
+      Answer answer,
+      String result,
+      Set<String> failedSites) {
     /** Returns whether a refusal can be the answer to the repeat of a request that took effect. */
     public boolean isUnrecognizableRetry() {
       return switch (kind) {

@@ -21,6 +21,8 @@ public record Outage(
 
   /** Returns whether only {@code site} can have stored the effect of {@code call}. */
   public boolean canStrand(Call call) {
-    return call.endMillis() >= holdMillis - MAX_LAG_MILLIS && call.site().equals(site) && call.startMillis() <= killMillis;
+    return call.endMillis() >= holdMillis - MAX_LAG_MILLIS
+        && call.site().equals(site)
+        && call.startMillis() <= killMillis;
   }
 }

@@ -2,12 +2,11 @@ package dev.anabranch.tools.check.rule;
 
 import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.ControlRecord;
-import java.util.List;
-import dev.anabranch.tools.check.record.Outage;
 import dev.anabranch.tools.check.record.ControlRecord.Answer;
 import dev.anabranch.tools.check.record.ControlRecord.Kind;
 import dev.anabranch.tools.check.record.ControlRecord.Operation;
-import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
+import dev.anabranch.tools.check.record.Outage;
+import java.util.List;
 
 /**
  * Outside the hold and the failover of an {@link Outage}, 99% of the control operations succeed at
@@ -33,8 +32,10 @@ public final class ControlAvailabilityRule implements Rule {
   }
 
   public static boolean hasFailed(Operation operation) {
-    Answer expectedAnswer = operation.kind() == Kind.INVALID_UPDATE ? Answer.REFUSED : Answer.ACKNOWLEDGED;
-    return operation.answer() != expectedAnswer || operation.failedSites().contains(operation.call().site());
+    Answer expectedAnswer =
+        operation.kind() == Kind.INVALID_UPDATE ? Answer.REFUSED : Answer.ACKNOWLEDGED;
+    return operation.answer() != expectedAnswer
+        || operation.failedSites().contains(operation.call().site());
   }
 
   @Override
@@ -43,16 +44,20 @@ public final class ControlAvailabilityRule implements Rule {
     if (operations.isEmpty() && record.control().outage() != null) {
       return List.of("no control operation began outside the hold and the failover");
     }
-    List<Operation> failures = operations.stream().filter(ControlAvailabilityRule::hasFailed).toList();
+    List<Operation> failures =
+        operations.stream().filter(ControlAvailabilityRule::hasFailed).toList();
     if (operations.size() - failures.size() >= MIN_SUCCESS_RATIO * operations.size()) {
       return List.of();
     }
-    return failures.stream().map(failure -> "failed, of " + operations.size() + " operations: " + failure).toList();
+    return failures.stream()
+        .map(failure -> "failed, of " + operations.size() + " operations: " + failure)
+        .toList();
   }
 
   private static boolean isCoveredTime(Outage outage, long timeMillis) {
     return outage.startMillis() <= timeMillis
         && timeMillis <= outage.endMillis()
-        && (timeMillis < outage.holdMillis() - MAX_OPERATION_MILLIS || timeMillis > outage.takeoverMillis());
+        && (timeMillis < outage.holdMillis() - MAX_OPERATION_MILLIS
+            || timeMillis > outage.takeoverMillis());
   }
 }

@@ -1,18 +1,17 @@
 package dev.anabranch.tools.check.rule;
 
-import dev.anabranch.tools.check.record.CheckRecord;
-import java.util.stream.Collectors;
-import dev.anabranch.tools.check.record.ControlRecord;
-import dev.anabranch.tools.check.record.FinalRun;
-import io.temporal.api.history.v1.HistoryEvent;
-import java.util.List;
-import dev.anabranch.tools.check.record.SdkPayloads;
-import java.util.Set;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.ControlRecord;
 import dev.anabranch.tools.check.record.ControlRecord.Answer;
 import dev.anabranch.tools.check.record.ControlRecord.Kind;
 import dev.anabranch.tools.check.record.ControlRecord.Operation;
-import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
+import dev.anabranch.tools.check.record.FinalRun;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The final histories have the effect of each acknowledged control operation, with its result. The
@@ -24,7 +23,9 @@ final class ControlOperationRule implements Rule {
     ControlRecord control = record.control();
     Set<String> deletedIds = listDeletedIds(control);
     return control.listOperations(Answer.ACKNOWLEDGED).stream()
-        .filter(operation -> operation.kind() == Kind.DELETION || !deletedIds.contains(operation.targetId()))
+        .filter(
+            operation ->
+                operation.kind() == Kind.DELETION || !deletedIds.contains(operation.targetId()))
         .filter(operation -> !hasEffect(record, operation))
         .map(operation -> "the final history lacks the original effect of " + operation)
         .toList();
@@ -44,18 +45,25 @@ final class ControlOperationRule implements Rule {
     List<FinalRun> runs = control.listRuns(operation.targetId());
     List<HistoryEvent> effects = control.listEffects(operation);
     List<HistoryEvent> originalEffects =
-        effects.stream().filter(event -> Timestamps.toMillis(event.getEventTime()) <= answerMillis).toList();
+        effects.stream()
+            .filter(event -> Timestamps.toMillis(event.getEventTime()) <= answerMillis)
+            .toList();
     return switch (operation.kind()) {
-      case UPDATE -> originalEffects.stream().anyMatch(event -> hasResult(event, operation.result()));
+      case UPDATE ->
+          originalEffects.stream().anyMatch(event -> hasResult(event, operation.result()));
       // A stop at a site that lacks the start makes that start lose.
       case CANCELLATION, TERMINATION -> runs.isEmpty() || !originalEffects.isEmpty();
       case DELETION -> runs.isEmpty();
-      case RESET, REPLACEMENT -> runs.stream().anyMatch(run -> run.runId().equals(operation.result()));
+      case RESET, REPLACEMENT ->
+          runs.stream().anyMatch(run -> run.runId().equals(operation.result()));
       case BATCH_TERMINATION -> !effects.isEmpty();
       case SCHEDULE_UPDATE ->
           listLaterActions(control, operation, answerMillis).stream()
-              .allMatch(run -> ControlRecord.getOperationId(run.events().getFirst()).equals(operation.id()));
-      case SCHEDULE_PAUSE, SCHEDULE_DELETION -> listLaterActions(control, operation, answerMillis).isEmpty();
+              .allMatch(
+                  run ->
+                      ControlRecord.getOperationId(run.events().getFirst()).equals(operation.id()));
+      case SCHEDULE_PAUSE, SCHEDULE_DELETION ->
+          listLaterActions(control, operation, answerMillis).isEmpty();
       case INVALID_UPDATE -> false;
       // The update that follows the creation of a schedule is refused if that has rolled back.
       case SCHEDULE_CREATION, START, CONFLICTING_START, SIGNAL -> true;
@@ -67,7 +75,8 @@ final class ControlOperationRule implements Rule {
     return SdkPayloads.decodeText(outcome.getSuccess()).equals(result);
   }
 
-  private static List<FinalRun> listLaterActions(ControlRecord control, Operation change, long answerMillis) {
+  private static List<FinalRun> listLaterActions(
+      ControlRecord control, Operation change, long answerMillis) {
     return control.finalRuns().stream()
         .filter(run -> run.isScheduled() && run.getScheduleId().equals(change.targetId()))
         .filter(run -> run.getScheduledTime().toEpochMilli() > answerMillis)

@@ -13,10 +13,12 @@ public enum Promise {
   INPUT_DELIVERY("3b Accepted inputs reach the winning branch once", InputDeliveryRule::new),
   LOSING_BRANCH("4  Tasks of a losing branch are never dispatched", LosingBranchRule::new),
   ACTIVE_SITE("5  Only a confirmed active site accepts writes", ActiveSiteRule::new),
-  CONTROL_OPERATIONS("   Acknowledged control operations never roll back", ControlOperationRule::new),
+  CONTROL_OPERATIONS(
+      "   Acknowledged control operations never roll back", ControlOperationRule::new),
   STOPPED_WORKFLOWS("   No step follows a stop or a lost operation", StoppedWorkflowRule::new),
   REFUSALS("   Refusals are true and have no effect", RefusalRule::new),
-  CONTROL_AVAILABILITY("   Control operations succeed with two sites", ControlAvailabilityRule::new),
+  CONTROL_AVAILABILITY(
+      "   Control operations succeed with two sites", ControlAvailabilityRule::new),
   CONFIRMED_HISTORY("   Confirmed history never rolls back", ConfirmedHistoryRule::new),
   MULTI_SITE("   Multi-site steps and writes never roll back", MultiSiteRule::new),
   CONVERGENCE("   All sites end with the same closed runs", ConvergenceRule::new),

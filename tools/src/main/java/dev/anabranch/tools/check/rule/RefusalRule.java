@@ -1,25 +1,27 @@
 package dev.anabranch.tools.check.rule;
 
-import java.util.ArrayList;
 import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.ControlRecord;
-import java.util.List;
-import dev.anabranch.tools.check.record.Outage;
 import dev.anabranch.tools.check.record.ControlRecord.Answer;
 import dev.anabranch.tools.check.record.ControlRecord.Kind;
 import dev.anabranch.tools.check.record.ControlRecord.Operation;
-import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
+import dev.anabranch.tools.check.record.Outage;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Every request gets an answer once the faults have ended, and a refused one has no effect. No valid
- * request is refused, so none gets {@code NOT_FOUND} while the start of its workflow is stranded.
+ * Every request gets an answer once the faults have ended, and a refused one has no effect. No
+ * valid request is refused, so none gets {@code NOT_FOUND} while the start of its workflow is
+ * stranded.
  */
 final class RefusalRule implements Rule {
   @Override
   public List<String> findViolations(CheckRecord record) {
     ControlRecord control = record.control();
     List<String> violations = new ArrayList<>();
-    control.listOperations(Answer.NONE).forEach(operation -> violations.add("no site answered " + operation));
+    control
+        .listOperations(Answer.NONE)
+        .forEach(operation -> violations.add("no site answered " + operation));
     for (Operation operation : control.listOperations(Answer.REFUSED)) {
       if (operation.isUnrecognizableRetry()) {
         if (StoppedWorkflowRule.hasOpenRun(control, operation)) {
@@ -37,7 +39,8 @@ final class RefusalRule implements Rule {
   /** Returns whether only the killed site can have had the workflow of {@code operation}. */
   static boolean followsStrandedStart(ControlRecord control, Outage outage, Operation operation) {
     return control.operations().stream()
-        .filter(start -> start.kind() == Kind.START && start.targetId().equals(operation.targetId()))
+        .filter(
+            start -> start.kind() == Kind.START && start.targetId().equals(operation.targetId()))
         .anyMatch(start -> outage.canStrand(start.call()));
   }
 

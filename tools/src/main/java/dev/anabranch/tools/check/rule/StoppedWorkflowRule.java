@@ -1,17 +1,17 @@
 package dev.anabranch.tools.check.rule;
 
-import java.util.ArrayList;
+import com.google.common.collect.Multimaps;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.ControlRecord;
-import java.util.List;
-import com.google.common.collect.Multimaps;
-import dev.anabranch.tools.check.record.SdkPayloads;
-import java.util.Set;
-import com.google.protobuf.util.Timestamps;
 import dev.anabranch.tools.check.record.ControlRecord.Answer;
 import dev.anabranch.tools.check.record.ControlRecord.Kind;
 import dev.anabranch.tools.check.record.ControlRecord.Operation;
 import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 
 /**
  * No step is dispatched after an acknowledged termination, deletion, reset or replacement of its
@@ -28,7 +28,10 @@ final class StoppedWorkflowRule implements Rule {
       long answerMillis = operation.call().endMillis() + record.clockTolerance().toMillis();
       List<StepExecution> steps = executionsByWorkflowId.get(operation.targetId());
       steps.stream()
-          .filter(step -> step.startedMillis() > answerMillis && terminatesRun(operation, step.runId(), steps))
+          .filter(
+              step ->
+                  step.startedMillis() > answerMillis
+                      && terminatesRun(operation, step.runId(), steps))
           .findFirst()
           .ifPresent(step -> violations.add(step + " was dispatched after " + operation));
       if (isStop(operation.kind()) && hasOpenRun(control, operation)) {
@@ -53,14 +56,22 @@ final class StoppedWorkflowRule implements Rule {
   }
 
   private static boolean isStop(Kind kind) {
-    return kind == Kind.CANCELLATION || kind == Kind.TERMINATION || kind == Kind.DELETION || kind == Kind.BATCH_TERMINATION;
+    return kind == Kind.CANCELLATION
+        || kind == Kind.TERMINATION
+        || kind == Kind.DELETION
+        || kind == Kind.BATCH_TERMINATION;
   }
 
-  private static boolean terminatesRun(Operation operation, String runId, List<StepExecution> steps) {
+  private static boolean terminatesRun(
+      Operation operation, String runId, List<StepExecution> steps) {
     return switch (operation.kind()) {
       case TERMINATION, DELETION -> true;
       case RESET, REPLACEMENT ->
-          steps.stream().anyMatch(step -> step.runId().equals(runId) && step.startedMillis() < operation.call().startMillis());
+          steps.stream()
+              .anyMatch(
+                  step ->
+                      step.runId().equals(runId)
+                          && step.startedMillis() < operation.call().startMillis());
       default -> false;
     };
   }

@@ -1,10 +1,9 @@
 package dev.anabranch.tools.check.scenario;
 
 import dev.anabranch.tools.check.CheckReport;
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.tools.client.ProgressLog;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.Scenario;
+import dev.anabranch.tools.client.ProgressLog;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every kind of {@link SiteFault} once, in a seeded order, over links with delay and loss. A {@link
@@ -22,13 +22,12 @@ public final class FailoverScenario implements Scenario {
   private boolean hasInjectedSiteFaults;
 
   public FailoverScenario() {
- this(null);
- }
-
- public FailoverScenario(@Nullable SiteOutage outage) {
-    this.outage = outage;
+    this(null);
   }
 
+  public FailoverScenario(@Nullable SiteOutage outage) {
+    this.outage = outage;
+  }
 
   @Override
   public String getName() {
@@ -44,7 +43,8 @@ public final class FailoverScenario implements Scenario {
   }
 
   @Override
-  public CheckReport runRounds(LocalCluster cluster, Round round, ProgressLog log) throws IOException {
+  public CheckReport runRounds(LocalCluster cluster, Round round, ProgressLog log)
+      throws IOException {
     CheckReport report = round.runRound(0);
     return outage != null && report.hasPassed() ? report.addRound(round.runRound(1)) : report;
   }

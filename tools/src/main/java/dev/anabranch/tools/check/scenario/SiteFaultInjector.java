@@ -2,7 +2,6 @@ package dev.anabranch.tools.check.scenario;
 
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.record.Isolation;
-import dev.anabranch.tools.client.DeploymentReports;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.link.LinkFault;
 import java.io.IOException;
@@ -46,8 +45,7 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
     cluster.heal();
     run.getLog().printLine("%s has taken over", run.getReports().waitForActiveSite(survivors));
     workflow.waitUntilStored(laggingSite);
-    run.getReports().withSites(survivors)
-        .waitUntilReplicated();
+    run.getReports().withSites(survivors).waitUntilReplicated();
     run.addCount("starts relayed for a dead site", 1);
     cluster.restartSite(site);
   }

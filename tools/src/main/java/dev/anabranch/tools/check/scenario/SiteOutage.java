@@ -1,12 +1,13 @@
 package dev.anabranch.tools.check.scenario;
 
-import dev.anabranch.tools.check.CheckRun;
-import java.time.Duration;
-import java.io.IOException;
-import dev.anabranch.tools.cluster.LocalCluster;
-import dev.anabranch.tools.check.record.Outage;
-import dev.anabranch.tools.cluster.Polling;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.tools.check.CheckRun;
+import dev.anabranch.tools.check.record.Outage;
+import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.Polling;
+import java.io.IOException;
+import java.time.Duration;
+
 /**
  * Holds the replication of the active site for 20 s, and kills the site. It returns after {@code
  * duration}, or is then retired if the outage is permanent.
@@ -21,7 +22,8 @@ public record SiteOutage(Duration duration, boolean isPermanent) {
     long startMillis = System.currentTimeMillis();
     Polling.sleepFor(FAULT_FREE_DURATION);
 
-    run.getLog().printLine("Holding the replication of %s for %d s", site, HOLD_DURATION.toSeconds());
+    run.getLog()
+        .printLine("Holding the replication of %s for %d s", site, HOLD_DURATION.toSeconds());
     long holdMillis = System.currentTimeMillis();
     cluster.holdReplication(site);
     Polling.sleepFor(HOLD_DURATION);
@@ -40,7 +42,14 @@ public record SiteOutage(Duration duration, boolean isPermanent) {
       run.getReports().waitUntilReconciled();
     }
     run.recordOutage(
-        new Outage(site, startMillis, holdMillis, killMillis, takeoverMillis, System.currentTimeMillis(), isPermanent));
+        new Outage(
+            site,
+            startMillis,
+            holdMillis,
+            killMillis,
+            takeoverMillis,
+            System.currentTimeMillis(),
+            isPermanent));
     if (isPermanent) {
       RetireSiteRequest request = RetireSiteRequest.newBuilder().setSite(site).build();
       run.getClients().callSite(newSite, client -> client.getAdminService().retireSite(request));

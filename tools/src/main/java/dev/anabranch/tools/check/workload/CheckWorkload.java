@@ -1,11 +1,11 @@
 package dev.anabranch.tools.check.workload;
 
-import dev.anabranch.tools.check.record.ControlRecord;
-import dev.anabranch.tools.check.record.Outage;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multiset;
+import dev.anabranch.tools.check.record.ControlRecord;
 import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Observation;
+import dev.anabranch.tools.check.record.Outage;
 import dev.anabranch.tools.check.record.RetentionRecord;
 import dev.anabranch.tools.check.record.StepText;
 import dev.anabranch.tools.check.record.TerminationIdentity;
@@ -15,8 +15,6 @@ import dev.anabranch.tools.client.SiteClient;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import io.temporal.worker.Worker;
 import io.temporal.worker.WorkerFactory;
 import io.temporal.worker.WorkerFactoryOptions;
@@ -78,7 +76,9 @@ public final class CheckWorkload implements AutoCloseable {
     longLivedIds =
         IntStream.range(0, workflowCount).mapToObj(index -> prefix + "-" + index).toList();
     schedule = new ScheduleRequests(deployment.namespace(), prefix + FinalRun.SCHEDULED_ID_MARKER);
-    controlTraffic = new ControlTraffic(unrecordedClients, new WriteRequests(deployment.namespace(), "controlled-" + prefix));
+    controlTraffic =
+        new ControlTraffic(
+            unrecordedClients, new WriteRequests(deployment.namespace(), "controlled-" + prefix));
     deletedWorkflows =
         new DeletedWorkflows(
             unrecordedClients, new WriteRequests(deployment.namespace(), "deleted-" + prefix));
@@ -115,7 +115,9 @@ public final class CheckWorkload implements AutoCloseable {
   /** Starts the workers, the long-lived workflows and the client traffic. */
   public void start() throws IOException {
     for (SiteClient client : workerConnections.getAllClients()) {
-      workers.add(startWorker(client, requests.taskQueue(), CheckedWorkflowRunner.class, new UniqueResultStep()));
+      workers.add(
+          startWorker(
+              client, requests.taskQueue(), CheckedWorkflowRunner.class, new UniqueResultStep()));
     }
     Parallel.runForRange(
         longLivedIds.size(),
@@ -127,8 +129,11 @@ public final class CheckWorkload implements AutoCloseable {
           clients.callActiveSite(
               client -> client.getWorkflowService().startWorkflowExecution(request));
         });
-    var creation = schedule.createCreation(requests.createStart(schedule.scheduleId(), new Parameters(1, 0, -1)));
-    unrecordedClients.callActiveSite(client -> client.getWorkflowService().createSchedule(creation));
+    var creation =
+        schedule.createCreation(
+            requests.createStart(schedule.scheduleId(), new Parameters(1, 0, -1)));
+    unrecordedClients.callActiveSite(
+        client -> client.getWorkflowService().createSchedule(creation));
     traffic.start(longLivedIds.size());
   }
 
@@ -147,7 +152,8 @@ public final class CheckWorkload implements AutoCloseable {
     controlTraffic.start(seed);
   }
 
-  public ControlRecord collectControlRecord(String activeSite, @Nullable Outage outage) throws IOException {
+  public ControlRecord collectControlRecord(String activeSite, @Nullable Outage outage)
+      throws IOException {
     return controlTraffic.collectRecord(activeSite, outage);
   }
 
@@ -169,7 +175,8 @@ public final class CheckWorkload implements AutoCloseable {
     if (expiringWorkflows != null) {
       expiringWorkflows.closeRuns();
     }
-    unrecordedClients.callActiveSite(client -> client.getWorkflowService().patchSchedule(schedule.createPause()));
+    unrecordedClients.callActiveSite(
+        client -> client.getWorkflowService().patchSchedule(schedule.createPause()));
     Parallel.runForEach(
         longLivedIds,
         CONCURRENCY,
@@ -228,7 +235,9 @@ public final class CheckWorkload implements AutoCloseable {
   /** Finds the runs that closed before any worker or client saw them. */
   private void indexListedRuns(String site) {
     for (WorkflowExecutionInfo info : clients.listRuns(site, requests.taskQueue())) {
-      recorder.getRuns().addRun(info.getExecution().getWorkflowId(), info.getExecution().getRunId());
+      recorder
+          .getRuns()
+          .addRun(info.getExecution().getWorkflowId(), info.getExecution().getRunId());
     }
   }
 
@@ -268,13 +277,15 @@ public final class CheckWorkload implements AutoCloseable {
                 .getWorkflowExecutionInfo());
   }
 
-  static WorkerFactory startWorker(SiteClient client, String taskQueue, Class<?> workflowType, CheckedWorkflow.Step step) {
+  static WorkerFactory startWorker(
+      SiteClient client, String taskQueue, Class<?> workflowType, CheckedWorkflow.Step step) {
     WorkerFactory factory =
         WorkerFactory.newInstance(
             client.getWorkflowClient(),
             WorkerFactoryOptions.newBuilder().setUsingVirtualWorkflowThreads(true).build());
     Worker worker =
-        factory.newWorker(taskQueue,
+        factory.newWorker(
+            taskQueue,
             WorkerOptions.newBuilder()
                 .setUsingVirtualThreads(true)
                 .setMaxConcurrentWorkflowTaskPollers(POLLER_COUNT)

@@ -53,7 +53,12 @@ public final class CheckedWorkflowRunner implements CheckedWorkflow {
   }
 
   static Step createStepStub() {
-    return Workflow.newActivityStub( Step.class, ActivityOptions.newBuilder() .setStartToCloseTimeout(TASK_TIMEOUT) .setRetryOptions(RetryOptions.newBuilder().setBackoffCoefficient(1).build()) .build());
+    return Workflow.newActivityStub(
+        Step.class,
+        ActivityOptions.newBuilder()
+            .setStartToCloseTimeout(TASK_TIMEOUT)
+            .setRetryOptions(RetryOptions.newBuilder().setBackoffCoefficient(1).build())
+            .build());
   }
 
   private static void runChild(int generation) {

@@ -1,22 +1,21 @@
 package dev.anabranch.tools.check.workload;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
-import java.util.Queue;
-import java.util.Set;
-import dev.anabranch.tools.client.SiteClient;
-import io.grpc.StatusRuntimeException;
-import io.temporal.serviceclient.StatusUtils;
-import java.util.TreeSet;
 import dev.anabranch.tools.check.record.Call;
 import dev.anabranch.tools.check.record.ControlRecord.Answer;
 import dev.anabranch.tools.check.record.ControlRecord.Kind;
 import dev.anabranch.tools.check.record.ControlRecord.Operation;
-import io.grpc.Status;
+import dev.anabranch.tools.client.SiteClient;
+import io.grpc.StatusRuntimeException;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.serviceclient.StatusUtils;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 
 /** Retries each request at the sites in turn until one answers, and records it. Thread-safe. */
 final class ControlClient {
@@ -43,7 +42,8 @@ final class ControlClient {
   }
 
   /** {@code attempt} makes one call and returns the {@link Operation#result}. */
-  Operation runOperation(Kind kind, String targetId, String id, Function<SiteClient, String> attempt) {
+  Operation runOperation(
+      Kind kind, String targetId, String id, Function<SiteClient, String> attempt) {
     long startMillis = System.currentTimeMillis();
     Set<String> failedSites = new TreeSet<>();
     String site = activeSite;
@@ -75,7 +75,8 @@ final class ControlClient {
   }
 
   private boolean canRetry() {
-    return System.currentTimeMillis() < retryDeadlineMillis && !Thread.currentThread().isInterrupted();
+    return System.currentTimeMillis() < retryDeadlineMillis
+        && !Thread.currentThread().isInterrupted();
   }
 
   private String getNextSite(String site) {

@@ -1,25 +1,25 @@
 package dev.anabranch.tools.check.workload;
 
-import java.util.function.BiConsumer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.time.Duration;
-import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
-import dev.anabranch.tools.check.record.FinalRun;
-import io.temporal.api.history.v1.HistoryEvent;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.random.RandomGenerator;
-import dev.anabranch.tools.check.record.SdkPayloads;
-import dev.anabranch.tools.client.SiteClient;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
-import io.grpc.StatusRuntimeException;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
-import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import dev.anabranch.tools.check.record.ControlRecord.Answer;
 import dev.anabranch.tools.check.record.ControlRecord.Kind;
+import dev.anabranch.tools.check.record.FinalRun;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.client.SiteClient;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 
 /**
  * One client's sequential requests to one workflow or schedule, from its start to its end. Each
@@ -50,7 +50,8 @@ final class ControlSession {
     this.requests = requests;
     this.random = random;
     isSchedule = random.nextInt(10) == 0;
-    targetId = requests.taskQueue() + "-" + index + (isSchedule ? FinalRun.SCHEDULED_ID_MARKER : "");
+    targetId =
+        requests.taskQueue() + "-" + index + (isSchedule ? FinalRun.SCHEDULED_ID_MARKER : "");
   }
 
   void sendRequests() {
@@ -88,7 +89,10 @@ final class ControlSession {
       case 3 -> sendUpdate(Kind.UPDATE) && sendReset();
       case 4, 5 -> sendSignalWithStart(Kind.SIGNAL);
       case 6, 7, 8 ->
-          sendWrite(Kind.SIGNAL, (service, id) -> service.signalWorkflowExecution(requests.createSignal(targetId, id)));
+          sendWrite(
+              Kind.SIGNAL,
+              (service, id) ->
+                  service.signalWorkflowExecution(requests.createSignal(targetId, id)));
       default -> sendUpdate(Kind.UPDATE);
     };
   }
@@ -96,38 +100,53 @@ final class ControlSession {
   private void closeWorkflow() {
     switch (random.nextInt(8)) {
       case 0 ->
-          sendWrite(Kind.SIGNAL, (service, _) -> service.signalWorkflowExecution(requests.createFinishSignal(targetId)));
+          sendWrite(
+              Kind.SIGNAL,
+              (service, _) ->
+                  service.signalWorkflowExecution(requests.createFinishSignal(targetId)));
       case 1 ->
-          sendWrite(Kind.DELETION, (service, _) -> service.deleteWorkflowExecution(requests.createDeletion(targetId)));
+          sendWrite(
+              Kind.DELETION,
+              (service, _) -> service.deleteWorkflowExecution(requests.createDeletion(targetId)));
       case 2 -> {
         // A batch need not find a stranded start. The update confirms the start.
         if (sendUpdate(Kind.UPDATE)) {
           sendWrite(
               Kind.BATCH_TERMINATION,
-              (service, id) -> service.startBatchOperation(requests.createBatchTermination(targetId, id)));
+              (service, id) ->
+                  service.startBatchOperation(requests.createBatchTermination(targetId, id)));
         }
       }
       case 3, 4 ->
           sendWrite(
               Kind.TERMINATION,
               (service, id) ->
-                  service.terminateWorkflowExecution(requests.createTermination(targetId).toBuilder().setReason(id).build()));
+                  service.terminateWorkflowExecution(
+                      requests.createTermination(targetId).toBuilder().setReason(id).build()));
       default ->
           sendWrite(
               Kind.CANCELLATION,
-              (service, id) -> service.requestCancelWorkflowExecution(requests.createCancellation(targetId, id)));
+              (service, id) ->
+                  service.requestCancelWorkflowExecution(
+                      requests.createCancellation(targetId, id)));
     }
   }
 
   private void changeSchedule() {
     ScheduleRequests schedule = new ScheduleRequests(requests.namespace(), targetId);
     boolean exists =
-        sendWrite(Kind.SCHEDULE_CREATION, (service, id) -> service.createSchedule(schedule.createCreation(createStart(id))))
-            && sendWrite(Kind.SCHEDULE_UPDATE, (service, id) -> service.updateSchedule(schedule.createUpdate(createStart(id))));
+        sendWrite(
+                Kind.SCHEDULE_CREATION,
+                (service, id) -> service.createSchedule(schedule.createCreation(createStart(id))))
+            && sendWrite(
+                Kind.SCHEDULE_UPDATE,
+                (service, id) -> service.updateSchedule(schedule.createUpdate(createStart(id))));
     if (exists && random.nextBoolean()) {
       sendWrite(Kind.SCHEDULE_PAUSE, (service, _) -> service.patchSchedule(schedule.createPause()));
     } else if (exists) {
-      sendWrite(Kind.SCHEDULE_DELETION, (service, _) -> service.deleteSchedule(schedule.createDeletion()));
+      sendWrite(
+          Kind.SCHEDULE_DELETION,
+          (service, _) -> service.deleteSchedule(schedule.createDeletion()));
     }
   }
 
@@ -148,23 +167,27 @@ final class ControlSession {
   private boolean sendSignalWithStart(Kind kind) {
     return sendWrite(
         kind,
-        (service, id) -> service.signalWithStartWorkflowExecution(WriteRequests.addSignal(createStart(id), id)));
+        (service, id) ->
+            service.signalWithStartWorkflowExecution(WriteRequests.addSignal(createStart(id), id)));
   }
 
   private boolean sendUpdate(Kind kind) {
-    return sendRequest(kind, (site, id) -> readResult(getService(site).updateWorkflowExecution(createUpdate(id))));
+    return sendRequest(
+        kind, (site, id) -> readResult(getService(site).updateWorkflowExecution(createUpdate(id))));
   }
 
   private boolean sendUpdateWithStart() {
     return sendRequest(
         Kind.UPDATE,
         (site, id) -> {
-          var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(requests.namespace());
+          var request =
+              ExecuteMultiOperationRequest.newBuilder().setNamespace(requests.namespace());
           request
               .addOperationsBuilder()
               .setStartWorkflow(createStart(id))
               .getStartWorkflowBuilder()
-              .setWorkflowIdConflictPolicy(WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_FAIL);
+              .setWorkflowIdConflictPolicy(
+                  WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_FAIL);
           request.addOperationsBuilder().setUpdateWorkflow(createUpdate(id));
           var response = getService(site).executeMultiOperation(request.build());
           return readResult(response.getResponses(1).getUpdateWorkflow());
@@ -177,13 +200,16 @@ final class ControlSession {
         Kind.RESET,
         (site, _) -> {
           long eventId =
-              SiteConnections.callUnlessNotFound(() -> site.readHistory(targetId, updatedRunId)).stream()
+              SiteConnections.callUnlessNotFound(() -> site.readHistory(targetId, updatedRunId))
+                  .stream()
                   .flatMap(List::stream)
                   .filter(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
                   .findFirst()
-                  .orElseThrow(() -> createError(Status.UNAVAILABLE, "the site lacks the updated run"))
+                  .orElseThrow(
+                      () -> createError(Status.UNAVAILABLE, "the site lacks the updated run"))
                   .getEventId();
-          var request = requests.createReset(ClientTraffic.createExecution(targetId, updatedRunId), eventId);
+          var request =
+              requests.createReset(ClientTraffic.createExecution(targetId, updatedRunId), eventId);
           return getService(site).resetWorkflowExecution(request).getRunId();
         });
   }
@@ -193,7 +219,8 @@ final class ControlSession {
       throw createError(Status.INVALID_ARGUMENT, response.getOutcome().getFailure().getMessage());
     }
     if (!response.getOutcome().hasSuccess()) {
-      throw createError(Status.DEADLINE_EXCEEDED, "the update is at the stage " + response.getStage());
+      throw createError(
+          Status.DEADLINE_EXCEEDED, "the update is at the stage " + response.getStage());
     }
     updatedRunId = response.getUpdateRef().getWorkflowExecution().getRunId();
     return SdkPayloads.decodeText(response.getOutcome().getSuccess());
@@ -215,8 +242,13 @@ final class ControlSession {
       long pauseMillis = random.nextInt(3) == 0 ? 0 : random.nextInt(MAX_PAUSE_MILLIS);
       LockSupport.parkNanos(Duration.ofMillis(pauseMillis).toNanos());
     }
-    String id = targetId + "-request-" + operationCount++ + (kind == Kind.INVALID_UPDATE ? ControlledWorkflow.INVALID_SUFFIX : "");
-    return client.runOperation(kind, targetId, id, site -> attempt.callSite(site, id)).answer() == Answer.ACKNOWLEDGED;
+    String id =
+        targetId
+            + "-request-"
+            + operationCount++
+            + (kind == Kind.INVALID_UPDATE ? ControlledWorkflow.INVALID_SUFFIX : "");
+    return client.runOperation(kind, targetId, id, site -> attempt.callSite(site, id)).answer()
+        == Answer.ACKNOWLEDGED;
   }
 
   private StartWorkflowExecutionRequest createStart(String operationId) {

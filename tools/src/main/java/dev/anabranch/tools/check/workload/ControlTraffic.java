@@ -1,31 +1,31 @@
 package dev.anabranch.tools.check.workload;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.anabranch.tools.check.record.ControlRecord;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
 import dev.anabranch.tools.check.record.FinalRun;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.anabranch.tools.check.record.Outage;
+import dev.anabranch.tools.check.record.StepText;
 import dev.anabranch.tools.client.Parallel;
 import dev.anabranch.tools.client.PeriodicTasks;
 import dev.anabranch.tools.cluster.Polling;
-import java.util.Queue;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.SplittableRandom;
-import dev.anabranch.tools.check.record.StepText;
-import java.util.concurrent.ThreadLocalRandom;
-import io.temporal.worker.WorkerFactory;
-import io.temporal.api.common.v1.WorkflowExecution;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
-import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
 import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityInfo;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.worker.WorkerFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Starts {@link ControlSession}s at a fixed rate, and runs their workers at every site. */
 final class ControlTraffic implements AutoCloseable {
@@ -51,14 +51,20 @@ final class ControlTraffic implements AutoCloseable {
     for (String site : connections.getSites()) {
       workers.add(
           CheckWorkload.startWorker(
-              connections.pickClient(site), requests.taskQueue(), ControlledWorkflowRunner.class, new RecordedStep()));
+              connections.pickClient(site),
+              requests.taskQueue(),
+              ControlledWorkflowRunner.class,
+              new RecordedStep()));
     }
     SplittableRandom random = new SplittableRandom(seed);
     AtomicLong sessionCount = new AtomicLong();
     PeriodicTasks.scheduleTask(
         scheduler,
         SESSION_INTERVAL,
-        () -> sessions.execute(new ControlSession(client, requests, sessionCount.getAndIncrement(), random.split())::sendRequests));
+        () ->
+            sessions.execute(
+                new ControlSession(client, requests, sessionCount.getAndIncrement(), random.split())
+                    ::sendRequests));
   }
 
   /** Starts no further session. Those in progress continue. */
@@ -72,13 +78,16 @@ final class ControlTraffic implements AutoCloseable {
     sessions.close();
     long deadlineNanos = System.nanoTime() + COMPLETION_TIMEOUT.toNanos();
     List<WorkflowExecutionInfo> listedRuns = connections.listRuns(activeSite, requests.taskQueue());
-    while (listedRuns.stream().anyMatch(Recorder::isOpen) && System.nanoTime() - deadlineNanos < 0) {
+    while (listedRuns.stream().anyMatch(Recorder::isOpen)
+        && System.nanoTime() - deadlineNanos < 0) {
       Polling.sleepFor(Duration.ofMillis(500));
       listedRuns = connections.listRuns(activeSite, requests.taskQueue());
     }
     Queue<FinalRun> runs = new ConcurrentLinkedQueue<>();
-    Parallel.runForEach(listedRuns, CONCURRENCY, info -> runs.add(readRun(activeSite, info.getExecution())));
-    return new ControlRecord(client.getOperations(), List.copyOf(executions), List.copyOf(runs), outage);
+    Parallel.runForEach(
+        listedRuns, CONCURRENCY, info -> runs.add(readRun(activeSite, info.getExecution())));
+    return new ControlRecord(
+        client.getOperations(), List.copyOf(executions), List.copyOf(runs), outage);
   }
 
   @Override
@@ -92,7 +101,8 @@ final class ControlTraffic implements AutoCloseable {
     return new FinalRun(
         run.getWorkflowId(),
         run.getRunId(),
-        connections.callSite(site, connection -> connection.readHistory(run.getWorkflowId(), run.getRunId())));
+        connections.callSite(
+            site, connection -> connection.readHistory(run.getWorkflowId(), run.getRunId())));
   }
 
   private final class RecordedStep implements CheckedWorkflow.Step {
@@ -101,7 +111,11 @@ final class ControlTraffic implements AutoCloseable {
       ActivityInfo info = Activity.getExecutionContext().getInfo();
       executions.add(
           new StepExecution(
-              info.getWorkflowId(), info.getWorkflowRunId(), input, info.getScheduledTimestamp(), info.getStartedTimestamp()));
+              info.getWorkflowId(),
+              info.getWorkflowRunId(),
+              input,
+              info.getScheduledTimestamp(),
+              info.getStartedTimestamp()));
       return StepText.formatResult(input, ThreadLocalRandom.current().nextLong());
     }
   }

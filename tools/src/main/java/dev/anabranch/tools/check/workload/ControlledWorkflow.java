@@ -5,6 +5,7 @@ import io.temporal.workflow.UpdateMethod;
 import io.temporal.workflow.UpdateValidatorMethod;
 import io.temporal.workflow.WorkflowInterface;
 import io.temporal.workflow.WorkflowMethod;
+
 /** Runs steps until it is stopped. An update and a cancellation each run one more step. */
 @WorkflowInterface
 public interface ControlledWorkflow {

@@ -1,12 +1,14 @@
 package dev.anabranch.tools.check.workload;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.anabranch.tools.check.record.ControlRecord;
+import dev.anabranch.tools.check.record.FinalRun;
 import io.temporal.failure.ActivityFailure;
 import io.temporal.failure.CanceledFailure;
-import dev.anabranch.tools.check.record.ControlRecord;
-import java.time.Duration;
-import dev.anabranch.tools.check.record.FinalRun;
 import io.temporal.workflow.Workflow;
-import static com.google.common.base.Preconditions.checkArgument;
+import java.time.Duration;
+
 /** The implementation of {@link ControlledWorkflow}. Public for the SDK's reflection. */
 public final class ControlledWorkflowRunner implements ControlledWorkflow {
   private static final Duration STEP_INTERVAL = Duration.ofSeconds(2);
@@ -21,7 +23,8 @@ public final class ControlledWorkflowRunner implements ControlledWorkflow {
     try {
       do {
         step.executeStep(ControlRecord.REGULAR_STEP_INPUT);
-      } while (!Workflow.await(STEP_INTERVAL, () -> finishRequested && Workflow.isEveryHandlerFinished()));
+      } while (!Workflow.await(
+          STEP_INTERVAL, () -> finishRequested && Workflow.isEveryHandlerFinished()));
     } catch (ActivityFailure | CanceledFailure cancellation) {
       Workflow.newDetachedCancellationScope(() -> step.executeStep("compensation")).run();
       throw cancellation;

@@ -1,8 +1,6 @@
 package dev.anabranch.tools.check.workload;
 
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
-import io.temporal.api.common.v1.WorkflowExecution;
-import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import java.util.List;
 import java.util.function.Consumer;

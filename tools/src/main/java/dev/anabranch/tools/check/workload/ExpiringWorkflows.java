@@ -57,7 +57,7 @@ final class ExpiringWorkflows implements AutoCloseable {
 
   private final String checkedNamespace;
   private final SiteConnections connections;
-  
+
   private final WriteRequests requests;
   private final RunIndex runs = new RunIndex();
   private final Queue<RunView> views = new ConcurrentLinkedQueue<>();

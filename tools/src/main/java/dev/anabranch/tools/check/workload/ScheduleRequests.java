@@ -1,15 +1,15 @@
 package dev.anabranch.tools.check.workload;
 
+import com.google.protobuf.util.Durations;
+import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
+import io.temporal.api.schedule.v1.IntervalSpec;
+import io.temporal.api.schedule.v1.Schedule;
+import io.temporal.api.schedule.v1.SchedulePatch;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.DeleteScheduleRequest;
-import com.google.protobuf.util.Durations;
-import io.temporal.api.schedule.v1.IntervalSpec;
 import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
-import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
-import io.temporal.api.schedule.v1.SchedulePatch;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
-import io.temporal.api.schedule.v1.Schedule;
 
 /** Builds the requests of a schedule that starts a workflow every second. */
 record ScheduleRequests(String namespace, String scheduleId) {
@@ -43,7 +43,10 @@ record ScheduleRequests(String namespace, String scheduleId) {
   }
 
   DeleteScheduleRequest createDeletion() {
-    return DeleteScheduleRequest.newBuilder().setNamespace(namespace).setScheduleId(scheduleId).build();
+    return DeleteScheduleRequest.newBuilder()
+        .setNamespace(namespace)
+        .setScheduleId(scheduleId)
+        .build();
   }
 
   private static Schedule createSchedule(StartWorkflowExecutionRequest start) {

@@ -1,20 +1,20 @@
 package dev.anabranch.tools.check.workload;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import com.google.common.collect.ImmutableListMultimap;
 import dev.anabranch.tools.client.SiteClient;
 import io.grpc.ClientInterceptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -102,12 +102,15 @@ public final class SiteConnections implements AutoCloseable {
 
   /** Returns the runs at {@code site} whose workflow IDs begin with {@code prefix}. */
   List<WorkflowExecutionInfo> listRuns(String site, String prefix) {
-    ListWorkflowExecutionsRequest.Builder request = ListWorkflowExecutionsRequest.newBuilder()
+    ListWorkflowExecutionsRequest.Builder request =
+        ListWorkflowExecutionsRequest.newBuilder()
             .setNamespace(pickClient(site).getNamespace())
             .setQuery("WorkflowId STARTS_WITH '" + prefix + "'");
     List<WorkflowExecutionInfo> runs = new ArrayList<>();
     do {
-      ListWorkflowExecutionsResponse page = callSite(site, client -> client.getWorkflowService().listWorkflowExecutions(request.build()));
+      ListWorkflowExecutionsResponse page =
+          callSite(
+              site, client -> client.getWorkflowService().listWorkflowExecutions(request.build()));
       runs.addAll(page.getExecutionsList());
       request.setNextPageToken(page.getNextPageToken());
     } while (!request.getNextPageToken().isEmpty());

@@ -1,13 +1,10 @@
 package dev.anabranch.tools.check.workload;
 
-import io.temporal.api.batch.v1.BatchOperationTermination;
-import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import com.google.protobuf.Duration;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
+import io.temporal.api.batch.v1.BatchOperationTermination;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
@@ -16,9 +13,12 @@ import io.temporal.api.update.v1.Input;
 import io.temporal.api.update.v1.Meta;
 import io.temporal.api.update.v1.Request;
 import io.temporal.api.update.v1.WaitPolicy;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
@@ -66,9 +66,16 @@ record WriteRequests(String namespace, String taskQueue) {
     return addSignal(createStart(workflowId, parameters), inputId);
   }
 
-  static SignalWithStartWorkflowExecutionRequest addSignal(StartWorkflowExecutionRequest start, String inputId) {
-    return SignalWithStartWorkflowExecutionRequest.newBuilder().setNamespace(start.getNamespace()).setWorkflowId(start.getWorkflowId()).setRequestId(inputId)
-    .setWorkflowType(start.getWorkflowType()).setTaskQueue(start.getTaskQueue()).setWorkflowTaskTimeout(start.getWorkflowTaskTimeout()).setInput(start.getInput())
+  static SignalWithStartWorkflowExecutionRequest addSignal(
+      StartWorkflowExecutionRequest start, String inputId) {
+    return SignalWithStartWorkflowExecutionRequest.newBuilder()
+        .setNamespace(start.getNamespace())
+        .setWorkflowId(start.getWorkflowId())
+        .setRequestId(inputId)
+        .setWorkflowType(start.getWorkflowType())
+        .setTaskQueue(start.getTaskQueue())
+        .setWorkflowTaskTimeout(start.getWorkflowTaskTimeout())
+        .setInput(start.getInput())
         .setSignalName(CheckedWorkflow.INPUT_SIGNAL)
         .setSignalInput(SdkPayloads.encodeValue(inputId))
         .build();
@@ -102,19 +109,29 @@ record WriteRequests(String namespace, String taskQueue) {
   }
 
   RequestCancelWorkflowExecutionRequest createCancellation(String workflowId, String requestId) {
-    return RequestCancelWorkflowExecutionRequest.newBuilder().setNamespace(namespace)
-        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId)).setRequestId(requestId).setReason(requestId).build();
+    return RequestCancelWorkflowExecutionRequest.newBuilder()
+        .setNamespace(namespace)
+        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+        .setRequestId(requestId)
+        .setReason(requestId)
+        .build();
   }
 
   DeleteWorkflowExecutionRequest createDeletion(String workflowId) {
-    return DeleteWorkflowExecutionRequest.newBuilder().setNamespace(namespace)
-        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId)).build();
+    return DeleteWorkflowExecutionRequest.newBuilder()
+        .setNamespace(namespace)
+        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+        .build();
   }
 
   StartBatchOperationRequest createBatchTermination(String workflowId, String jobId) {
-    return StartBatchOperationRequest.newBuilder().setNamespace(namespace).setJobId(jobId).setReason(jobId)
+    return StartBatchOperationRequest.newBuilder()
+        .setNamespace(namespace)
+        .setJobId(jobId)
+        .setReason(jobId)
         .setVisibilityQuery("WorkflowId = '" + workflowId + "'")
-        .setTerminationOperation(BatchOperationTermination.getDefaultInstance()).build();
+        .setTerminationOperation(BatchOperationTermination.getDefaultInstance())
+        .build();
   }
 
   ResetWorkflowExecutionRequest createReset(WorkflowExecution run, long taskFinishEventId) {

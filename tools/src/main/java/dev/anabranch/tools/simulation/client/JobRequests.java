@@ -1,19 +1,19 @@
 package dev.anabranch.tools.simulation.client;
 
+import com.google.protobuf.Message;
+import io.temporal.api.schedule.v1.Schedule;
+import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.DeleteScheduleRequest;
-import java.util.List;
 import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
-import java.util.regex.Pattern;
-import io.temporal.api.schedule.v1.SchedulePatch;
-import java.nio.charset.StandardCharsets;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.StopBatchOperationRequest;
-import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
-import com.google.protobuf.Message;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.regex.MatchResult;
-import io.temporal.api.schedule.v1.Schedule;
+import java.util.regex.Pattern;
 
 /**
  * Creates the requests that change schedules and batches. Each has a unique note, which identifies
@@ -42,14 +42,16 @@ public record JobRequests(RequestFactory requests) {
 
   public PatchScheduleRequest createSchedulePause(String scheduleId, boolean isPaused) {
     SchedulePatch.Builder patch = SchedulePatch.newBuilder();
-    return createPatch(scheduleId, isPaused ? patch.setPause(createNote()) : patch.setUnpause(createNote()));
+    return createPatch(
+        scheduleId, isPaused ? patch.setPause(createNote()) : patch.setUnpause(createNote()));
   }
 
   /** A trigger has no note. */
   public PatchScheduleRequest createScheduleTrigger(String scheduleId) {
     return createPatch(
         scheduleId,
-        SchedulePatch.newBuilder().setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance()));
+        SchedulePatch.newBuilder()
+            .setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance()));
   }
 
   public DeleteScheduleRequest createScheduleDeletion(String scheduleId) {

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.client;
 
-import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -29,6 +28,7 @@ import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionReques
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.time.Duration;
 import java.util.Objects;
@@ -101,7 +101,9 @@ public final class RequestFactory {
   public RequestCancelWorkflowExecutionRequest createCancel(String workflowId) {
     String requestId = createRequestId();
     return setTarget(
-            RequestCancelWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, "")).setRequestId(requestId).setReason(requestId)
+            RequestCancelWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
+        .setRequestId(requestId)
+        .setReason(requestId)
         .build();
   }
 
@@ -145,9 +147,15 @@ public final class RequestFactory {
   }
 
   /** Adds a unique error type, which no activity throws, to the retry policy. */
-  public UpdateActivityOptionsRequest createActivityOptionsUpdate(String workflowId, String activityType) {
-    var request = setTarget(UpdateActivityOptionsRequest.newBuilder(), createExecution(workflowId, "")).setType(activityType);
-    request.getActivityOptionsBuilder().getRetryPolicyBuilder().addNonRetryableErrorTypes(createRequestId());
+  public UpdateActivityOptionsRequest createActivityOptionsUpdate(
+      String workflowId, String activityType) {
+    var request =
+        setTarget(UpdateActivityOptionsRequest.newBuilder(), createExecution(workflowId, ""))
+            .setType(activityType);
+    request
+        .getActivityOptionsBuilder()
+        .getRetryPolicyBuilder()
+        .addNonRetryableErrorTypes(createRequestId());
     request.getUpdateMaskBuilder().addPaths("retry_policy.non_retryable_error_types");
     return request.build();
   }

@@ -1,18 +1,20 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import com.google.protobuf.Message;
 import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.client.JobRequests;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.Scheduler;
+import io.temporal.api.activity.v1.ActivityOptions;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.DeleteScheduleRequest;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
-import dev.anabranch.tools.simulation.client.JobRequests;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
-import dev.anabranch.tools.simulation.client.RequestFactory;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
-import dev.anabranch.tools.simulation.environment.Scheduler;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
@@ -21,10 +23,8 @@ import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import io.temporal.api.common.v1.WorkflowExecution;
-import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
-import com.google.protobuf.Message;
-import io.temporal.api.activity.v1.ActivityOptions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies a client's write. All attempts of one request have equal values.
@@ -61,10 +61,16 @@ record ClientWrite(
     return switch (call.request()) {
       case StartWorkflowExecutionRequest start ->
           createStart(
-              Kind.START, start.getWorkflowId(), start.getRequestId(), start.getWorkflowIdConflictPolicy());
+              Kind.START,
+              start.getWorkflowId(),
+              start.getRequestId(),
+              start.getWorkflowIdConflictPolicy());
       case SignalWithStartWorkflowExecutionRequest start ->
           createStart(
-              Kind.SIGNAL, start.getWorkflowId(), start.getRequestId(), start.getWorkflowIdConflictPolicy());
+              Kind.SIGNAL,
+              start.getWorkflowId(),
+              start.getRequestId(),
+              start.getWorkflowIdConflictPolicy());
       case SignalWorkflowExecutionRequest signal ->
           new ClientWrite(
               Kind.SIGNAL,
@@ -85,12 +91,17 @@ record ClientWrite(
           createOperation(Kind.RESET, reset.getWorkflowExecution(), reset.getRequestId());
       case UpdateActivityOptionsRequest request ->
           createOperation(
-              Kind.ACTIVITY_OPTIONS, request.getExecution(), getOptionsId(request.getActivityOptions()));
+              Kind.ACTIVITY_OPTIONS,
+              request.getExecution(),
+              getOptionsId(request.getActivityOptions()));
       case CreateScheduleRequest request ->
           createJobOperation(
-              Kind.SCHEDULE_CREATION, SCHEDULE_PREFIX + request.getScheduleId(), request.getRequestId());
+              Kind.SCHEDULE_CREATION,
+              SCHEDULE_PREFIX + request.getScheduleId(),
+              request.getRequestId());
       case DeleteScheduleRequest request ->
-          createJobOperation(Kind.SCHEDULE_DELETION, SCHEDULE_PREFIX + request.getScheduleId(), attemptId);
+          createJobOperation(
+              Kind.SCHEDULE_DELETION, SCHEDULE_PREFIX + request.getScheduleId(), attemptId);
       case UpdateScheduleRequest request ->
           findJobChange(SCHEDULE_PREFIX + request.getScheduleId(), request);
       case PatchScheduleRequest request ->
@@ -141,6 +152,8 @@ record ClientWrite(
 
   private static @Nullable ClientWrite findJobChange(String workflowId, Message request) {
     List<String> notes = JobRequests.extractNotes(request);
-    return notes.isEmpty() ? null : createJobOperation(Kind.JOB_CHANGE, workflowId, notes.getFirst());
+    return notes.isEmpty()
+        ? null
+        : createJobOperation(Kind.JOB_CHANGE, workflowId, notes.getFirst());
   }
 }

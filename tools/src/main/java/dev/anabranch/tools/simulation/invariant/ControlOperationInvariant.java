@@ -1,23 +1,25 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import com.google.common.collect.ArrayListMultimap;
-import dev.anabranch.tools.simulation.client.CallRecord;
-import io.temporal.api.history.v1.HistoryEvent;
-import com.google.common.collect.ListMultimap;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
-import java.util.function.Predicate;
-import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionResponse;
-import dev.anabranch.tools.simulation.ledger.RunEvent;
-import dev.anabranch.tools.simulation.environment.Scheduler;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
-import dev.anabranch.tools.simulation.ledger.StoredTransition;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
-import dev.anabranch.tools.simulation.ledger.WorkflowTree;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Verify.verify;
 import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.environment.Scheduler;
+import dev.anabranch.tools.simulation.ledger.RunEvent;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An acknowledged control operation never rolls back and keeps its result. Each answer must be true
@@ -61,7 +63,8 @@ final class ControlOperationInvariant implements Invariant {
             .filter(condition)
             .findFirst();
     String answer =
-        "%s acknowledged the %s at %s".formatted(call.site(), write, Scheduler.formatTime(call.endNanos()));
+        "%s acknowledged the %s at %s"
+            .formatted(call.site(), write, Scheduler.formatTime(call.endNanos()));
     verify(effect.isPresent(), "%s, when the winning branch lacked that result", answer);
     verify(
         writes.wasReplicatedBefore(effect.orElseThrow(), call.endNanos()),
@@ -82,7 +85,7 @@ final class ControlOperationInvariant implements Invariant {
       case UPDATE -> findUpdateCondition(WriteLog.getUpdateResponse(call), isEffect);
       case TERMINATION -> wasTip.and(tip -> !isOpen(tip, runId));
       case CANCELLATION -> wasTip.and(tip -> !isOpen(tip, runId) || isCancelRequested(tip));
-      case DELETION -> wasTip.and(tip -> isAbsent(tip, runId));
+      case DELETION -> wasTip.and(tip -> isDeleted(tip, runId, wasTip));
       case SCHEDULE_CREATION -> wasTip.and(StoredTransition::isOpen);
       case SCHEDULE_DELETION -> wasTip.and(tip -> !tip.isOpen());
     };
@@ -96,7 +99,9 @@ final class ControlOperationInvariant implements Invariant {
               .map(event -> event.getEvent().getWorkflowExecutionUpdateCompletedEventAttributes())
               .anyMatch(completion -> completion.getOutcome().equals(response.getOutcome()));
     }
-    return response.getStage() == UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED ? isAcceptance : null;
+    return response.getStage() == UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED
+        ? isAcceptance
+        : null;
   }
 
   /** Matches the last winning transition before {@code startNanos}, and all later ones. */
@@ -123,9 +128,14 @@ final class ControlOperationInvariant implements Invariant {
     return lastEvent != null && !lastEvent.closesRun();
   }
 
-  private static boolean isAbsent(StoredTransition tip, String runId) {
-    RunEvent lastEvent = findLastEvent(tip, runId);
-    return lastEvent == null || tip.getDeletedRunIds().contains(lastEvent.getRunId());
+  /** A deletion first terminates its run, so another run can be current when it ends. */
+  private static boolean isDeleted(
+      StoredTransition tip, String runId, Predicate<StoredTransition> wasTip) {
+    Set<String> deletedRunIds = tip.getDeletedRunIds();
+    return tip.getBranch().stream()
+        .filter(wasTip)
+        .map(earlierTip -> findLastEvent(earlierTip, runId))
+        .anyMatch(lastEvent -> lastEvent == null || deletedRunIds.contains(lastEvent.getRunId()));
   }
 
   /** Returns whether the current run has a cancellation request, which can be buffered. */

@@ -13,7 +13,10 @@ import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 
-/** A site never tells a client that it has refused a signal which it stores on any branch. */
+/**
+ * A site never refuses a signal which it stores on any branch. It can relay the {@code NOT_FOUND}
+ * of an active site that lacks the signal, which {@link FinalRefusalInvariant} then holds to that.
+ */
 final class DefiniteRefusalInvariant implements Invariant {
   private final ListMultimap<String, StoredTransition> transitionsByInputId =
       MultimapBuilder.hashKeys().arrayListValues().build();
@@ -36,13 +39,19 @@ final class DefiniteRefusalInvariant implements Invariant {
     for (StoredTransition transition :
         transitionsByInputId.get(InputIds.forSignal(signal.getRequestId()))) {
       verify(
-          !transition.wasStoredBefore(call.site(), call.startNanos()),
+          !transition.wasStoredBefore(call.site(), call.startNanos())
+              || (error.getCode() == Code.NOT_FOUND && isUnknownToWinner(transition, call)),
           "%s refused the signal %s, which it stores in %s: %s",
           call.site(),
           signal.getRequestId(),
           transition,
           error.getMessage());
     }
+  }
+
+  private static boolean isUnknownToWinner(StoredTransition transition, CallRecord call) {
+    String winningSite = transition.getTree().getWinningTip().getOriginSite();
+    return !transition.wasStoredBefore(winningSite, call.startNanos());
   }
 
   private static boolean isRefusal(ApiException error) {

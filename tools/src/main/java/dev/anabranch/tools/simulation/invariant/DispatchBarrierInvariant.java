@@ -1,14 +1,16 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.ArrayListMultimap;
-import dev.anabranch.tools.simulation.client.CallRecord;
 import com.google.common.collect.ListMultimap;
-import dev.anabranch.tools.simulation.ledger.RunEvent;
+import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.environment.Scheduler;
+import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.TransitionLedger;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
-import static com.google.common.base.Verify.verify;
+
 /**
  * No activity follows a control operation that loses. When a worker receives an activity, two sites
  * store each control operation up to the transition that scheduled it.
@@ -28,8 +30,10 @@ final class DispatchBarrierInvariant implements Invariant {
   @Override
   public void observeCall(CallRecord call) {
     for (DispatchedTask task : DispatchedTask.extractActivities(call, ledger)) {
-      RunEvent scheduledEvent = task.getLastEvent().getEventById(task.token().getScheduledEventId());
-      deliveriesByWorkflowId.put(task.token().getWorkflowId(), new Delivery(scheduledEvent, call.endNanos()));
+      RunEvent scheduledEvent =
+          task.getLastEvent().getEventById(task.token().getScheduledEventId());
+      deliveriesByWorkflowId.put(
+          task.token().getWorkflowId(), new Delivery(scheduledEvent, call.endNanos()));
     }
   }
 

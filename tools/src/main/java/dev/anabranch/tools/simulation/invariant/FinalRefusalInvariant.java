@@ -1,14 +1,15 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.Lists;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.CallRecord;
-import java.util.List;
-import com.google.common.collect.Lists;
-import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
-import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
-import static com.google.common.base.Verify.verify;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import java.util.List;
 
 /** A request whose last attempt was refused for good has no effect on the winning branch. */
 final class FinalRefusalInvariant implements Invariant {
@@ -65,12 +66,19 @@ final class FinalRefusalInvariant implements Invariant {
   }
 
   /** The outcome of an update is deleted with its run. */
-  private static boolean isForgotten(ClientWrite write, StoredTransition effect, CallRecord refusal) {
+  private static boolean isForgotten(
+      ClientWrite write, StoredTransition effect, CallRecord refusal) {
     return write.kind() == ClientWrite.Kind.UPDATE
         && effect.getTree().getWinningTip().getBranch().stream()
             .filter(transition -> transition.getCommitNanos() <= refusal.endNanos())
             .flatMap(transition -> transition.getRecords().stream())
-            .anyMatch(record -> record.hasRunDeleted() && record.getRunDeleted().getRunId().equals(effect.getTransition().getRunId()));
+            .anyMatch(
+                record ->
+                    record.hasRunDeleted()
+                        && record
+                            .getRunDeleted()
+                            .getRunId()
+                            .equals(effect.getTransition().getRunId()));
   }
 
   private static boolean isRefusal(CallRecord call) {

@@ -204,7 +204,7 @@ public final class InvariantMonitor implements WorkerListener {
 
   /** Appends the tree of each workflow that {@code message} names. */
   public String appendTrees(String message) {
-    List<String> words = Splitter.onPattern("[\\s,\\[\\]]").splitToList(message);
+    List<String> words = Splitter.onPattern(":?[\\s,\\[\\]]").splitToList(message);
     return ledger.getTrees().stream()
         .filter(tree -> words.contains(tree.getWorkflowId()))
         .map(tree -> "\n" + tree.formatTree())

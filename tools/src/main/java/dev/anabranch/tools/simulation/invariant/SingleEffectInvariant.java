@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.tools.simulation.worker.Commands;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.HashMultimap;
@@ -16,9 +15,10 @@ import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import dev.anabranch.tools.simulation.worker.Commands;
+import io.temporal.api.update.v1.Outcome;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
-import io.temporal.api.update.v1.Outcome;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,7 +61,9 @@ final class SingleEffectInvariant implements Invariant {
       String updateId = update.getUpdateRef().getUpdateId();
       String result = TextPayloads.decodeText(update.getOutcome().getSuccess());
       verify(
-          outcomesByUpdateId.containsEntry(updateId, update.getOutcome()) && (result.equals(updateId) || result.startsWith(updateId + Commands.UPDATE_RESULT_SEPARATOR)),
+          outcomesByUpdateId.containsEntry(updateId, update.getOutcome())
+              && (result.equals(updateId)
+                  || result.startsWith(updateId + Commands.UPDATE_RESULT_SEPARATOR)),
           "%s returned an outcome of update %s that no transition holds",
           call.site(),
           updateId);

@@ -1,11 +1,13 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.client.CallRecord;
-import java.util.List;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.TransitionLedger;
-import dev.anabranch.protocol.transition.TransitionRecord;
-import static com.google.common.base.Verify.verify;
+import java.util.List;
+
 /**
  * After an acknowledged termination or deletion, no activity of an earlier run is dispatched. After
  * those or a cancellation by workflow ID, no earlier signal opens a run.
@@ -81,7 +83,9 @@ final class StoppedWorkflowInvariant implements Invariant {
   /** Returns the commit time of the last start or reset up to {@code tip}. */
   private static long getOpeningNanos(StoredTransition tip) {
     return tip.getBranch().reversed().stream()
-        .filter(transition -> transition.getRecords().stream().anyMatch(StoppedWorkflowInvariant::opensRun))
+        .filter(
+            transition ->
+                transition.getRecords().stream().anyMatch(StoppedWorkflowInvariant::opensRun))
         .findFirst()
         .orElseThrow()
         .getCommitNanos();

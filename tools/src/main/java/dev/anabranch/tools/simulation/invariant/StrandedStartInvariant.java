@@ -1,18 +1,20 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.protocol.ApiException;
-import dev.anabranch.tools.simulation.client.CallRecord;
+import static com.google.common.base.Verify.verify;
+
 import com.google.rpc.Code;
-import java.util.List;
-import java.util.Optional;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.TransitionLedger;
-import dev.anabranch.protocol.transition.TransitionRecord;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
-import static com.google.common.base.Verify.verify;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * A signal or update by workflow ID gets {@code NOT_FOUND} only if each acknowledged start was
  * followed or outranked by a transition without an open run. So a site that merely lacks the start
@@ -51,7 +53,10 @@ final class StrandedStartInvariant implements Invariant {
     long sinceNanos = writes.getStartNanos(refusedWrite);
     Optional<StoredTransition> lastClose =
         tree.getTransitions().stream()
-            .filter(transition -> !transition.isOpen() || transition.getEvents().stream().anyMatch(RunEvent::closesRun))
+            .filter(
+                transition ->
+                    !transition.isOpen()
+                        || transition.getEvents().stream().anyMatch(RunEvent::closesRun))
             .reduce((_, later) -> later);
     if (lastClose.filter(tree.getWinningTip()::equals).isPresent()) {
       return;

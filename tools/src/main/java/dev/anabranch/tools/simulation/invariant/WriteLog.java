@@ -1,23 +1,24 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import java.util.ArrayList;
-import dev.anabranch.tools.simulation.client.CallRecord;
-import dev.anabranch.tools.simulation.worker.Commands;
-import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
-import io.temporal.api.history.v1.HistoryEvent;
-import dev.anabranch.tools.simulation.client.JobRequests;
 import com.google.common.collect.LinkedHashMultimap;
-import java.util.List;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
-import java.util.Set;
 import com.google.common.collect.SetMultimap;
-import dev.anabranch.tools.simulation.ledger.StoredTransition;
-import java.util.stream.Stream;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.client.JobRequests;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import dev.anabranch.tools.simulation.worker.Commands;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** Records the attempts of each client's write, and the transitions that hold its effect. */
 final class WriteLog implements Invariant {
   private final List<String> sites;

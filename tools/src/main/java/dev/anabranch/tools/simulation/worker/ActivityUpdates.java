@@ -1,16 +1,17 @@
 package dev.anabranch.tools.simulation.worker;
 
+import dev.anabranch.tools.simulation.client.TextPayloads;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.update.v1.Meta;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.time.Duration;
 import java.util.HashMap;
-import io.temporal.api.history.v1.HistoryEvent;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.temporal.api.update.v1.Meta;
-import io.temporal.api.common.v1.Payloads;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import dev.anabranch.tools.simulation.client.TextPayloads;
+
 /**
  * The updates of one run that each execute an activity. The result of such an update is its ID and
  * the activity's result, so it differs between executions.
@@ -37,7 +38,8 @@ final class ActivityUpdates {
       case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED -> recordActivity(event);
       case EVENT_TYPE_ACTIVITY_TASK_COMPLETED -> {
         var completion = event.getActivityTaskCompletedEventAttributes();
-        yield recordResult(completion.getScheduledEventId(), TextPayloads.decodeText(completion.getResult()));
+        yield recordResult(
+            completion.getScheduledEventId(), TextPayloads.decodeText(completion.getResult()));
       }
       case EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED -> {
         var completion = event.getWorkflowExecutionUpdateCompletedEventAttributes();
@@ -71,7 +73,8 @@ final class ActivityUpdates {
     if (!activityId.startsWith(ACTIVITY_ID_PREFIX)) {
       return false;
     }
-    updateIdsByScheduledEventId.put(event.getEventId(), activityId.substring(ACTIVITY_ID_PREFIX.length()));
+    updateIdsByScheduledEventId.put(
+        event.getEventId(), activityId.substring(ACTIVITY_ID_PREFIX.length()));
     return true;
   }
 

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.worker;
 
-import io.temporal.api.update.v1.Meta;
 import com.google.protobuf.Any;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.Durations;
@@ -25,6 +24,7 @@ import io.temporal.api.failure.v1.ApplicationFailureInfo;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.protocol.v1.Message;
 import io.temporal.api.update.v1.Acceptance;
+import io.temporal.api.update.v1.Meta;
 import io.temporal.api.update.v1.Outcome;
 import io.temporal.api.update.v1.Rejection;
 import io.temporal.api.update.v1.Request;
@@ -43,7 +43,8 @@ public final class Commands {
   /** Separates the ID of an update from the result of its activity. */
   public static final String UPDATE_RESULT_SEPARATOR = "=";
 
-  public static final Failure REJECTION_FAILURE = Failure.newBuilder().setMessage("scripted rejection").build();
+  public static final Failure REJECTION_FAILURE =
+      Failure.newBuilder().setMessage("scripted rejection").build();
 
   static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
@@ -182,9 +183,15 @@ public final class Commands {
     return unpackRequest(update).getInput().getName().equals(ACTIVITY_UPDATE_NAME);
   }
 
-  static void addUpdateCompletion(Meta update, Payloads result, RespondWorkflowTaskCompletedRequest.Builder reply) {
-    Response response = Response.newBuilder().setMeta(update).setOutcome(Outcome.newBuilder().setSuccess(result)).build();
-    addMessageCommand(createReplyMessage(update.getUpdateId(), "complete", Any.pack(response)), reply);
+  static void addUpdateCompletion(
+      Meta update, Payloads result, RespondWorkflowTaskCompletedRequest.Builder reply) {
+    Response response =
+        Response.newBuilder()
+            .setMeta(update)
+            .setOutcome(Outcome.newBuilder().setSuccess(result))
+            .build();
+    addMessageCommand(
+        createReplyMessage(update.getUpdateId(), "complete", Any.pack(response)), reply);
   }
 
   private static void addMessageCommand(

@@ -246,11 +246,16 @@ final class WorkflowExecutor {
     List<Command> activities =
         task.getMessagesList().stream()
             .filter(Commands::runsActivity)
-            .map(update -> updates.createActivity(update.getProtocolInstanceId(), options.isEager()))
+            .map(
+                update -> updates.createActivity(update.getProtocolInstanceId(), options.isEager()))
             .toList();
     boolean canClose = activities.isEmpty() && !updates.hasRunningActivity();
     return Stream.concat(activities.stream(), run.decideCommands(options.isEager()).stream())
-        .filter(command -> canClose || !closesRun(command) || command.hasCancelWorkflowExecutionCommandAttributes())
+        .filter(
+            command ->
+                canClose
+                    || !closesRun(command)
+                    || command.hasCancelWorkflowExecutionCommandAttributes())
         .toList();
   }
 

@@ -1,26 +1,27 @@
 package dev.anabranch.tools.check.rule;
 
-import java.util.ArrayList;
-import dev.anabranch.tools.check.record.ControlRecord;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.temporal.api.enums.v1.EventType;
-import dev.anabranch.tools.check.record.FinalRun;
-import io.temporal.api.history.v1.HistoryEvent;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.anabranch.tools.check.record.Outage;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.anabranch.tools.check.record.SdkPayloads;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import com.google.protobuf.util.Timestamps;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.tools.check.record.Call;
+import dev.anabranch.tools.check.record.ControlRecord;
 import dev.anabranch.tools.check.record.ControlRecord.Answer;
 import dev.anabranch.tools.check.record.ControlRecord.Kind;
 import dev.anabranch.tools.check.record.ControlRecord.Operation;
 import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
+import dev.anabranch.tools.check.record.FinalRun;
+import dev.anabranch.tools.check.record.Outage;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** East holds its replication from 10 s and dies at 30 s. West takes over at 35 s. */
 final class ControlRulesTest {
@@ -37,7 +38,8 @@ final class ControlRulesTest {
   @CsvSource({"original,1000,0", "changed,1000,1", "original,40000,1"})
   void updateKeepsItsResultAndItsTime(String finalResult, long eventMillis, int expectedCount) {
     addOperation(Kind.UPDATE, "east", 1_000, Answer.ACKNOWLEDGED, "original");
-    HistoryEvent.Builder event = createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED, eventMillis);
+    HistoryEvent.Builder event =
+        createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED, eventMillis);
     var completion = event.getWorkflowExecutionUpdateCompletedEventAttributesBuilder();
     completion.getMetaBuilder().setUpdateId(OPERATION_ID);
     completion.getOutcomeBuilder().setSuccess(SdkPayloads.encodeValue(finalResult));
@@ -47,7 +49,16 @@ final class ControlRulesTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"UPDATE", "CANCELLATION", "TERMINATION", "DELETION", "RESET", "REPLACEMENT", "BATCH_TERMINATION"})
+  @EnumSource(
+      names = {
+        "UPDATE",
+        "CANCELLATION",
+        "TERMINATION",
+        "DELETION",
+        "RESET",
+        "REPLACEMENT",
+        "BATCH_TERMINATION"
+      })
   void rejectsAcknowledgedOperationWithoutEffect(Kind kind) {
     addOperation(kind, "east", 1_000, Answer.ACKNOWLEDGED, "other-run");
     addRun(createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED, 0));
@@ -60,8 +71,10 @@ final class ControlRulesTest {
   void rejectsActionThatIgnoresScheduleChange(Kind kind) {
     String scheduleId = WORKFLOW_ID + FinalRun.SCHEDULED_ID_MARKER;
     Call call = RecordBuilder.createCall("east", 1_500);
-    operations.add(new Operation(kind, scheduleId, OPERATION_ID, call, Answer.ACKNOWLEDGED, "", Set.of()));
-    List<HistoryEvent> events = List.of(createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED, 0).build());
+    operations.add(
+        new Operation(kind, scheduleId, OPERATION_ID, call, Answer.ACKNOWLEDGED, "", Set.of()));
+    List<HistoryEvent> events =
+        List.of(createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED, 0).build());
     runs.add(new FinalRun(scheduleId + "-1970-01-01T00:00:01Z", RUN_ID, events));
     assertThat(findViolations(Promise.CONTROL_OPERATIONS)).isEmpty();
 
@@ -88,7 +101,10 @@ final class ControlRulesTest {
     addTerminatedRun();
     addExecution(OPERATION_ID, 20_000);
 
-    assertThat(findViolations(Promise.STOPPED_WORKFLOWS)).singleElement().asString().contains("rolled back");
+    assertThat(findViolations(Promise.STOPPED_WORKFLOWS))
+        .singleElement()
+        .asString()
+        .contains("rolled back");
   }
 
   @Test
@@ -96,12 +112,16 @@ final class ControlRulesTest {
     addOperation(Kind.TERMINATION, "east", 1_000, Answer.REFUSED, "NOT_FOUND");
     addTerminatedRun();
 
-    assertThat(findViolations(Promise.REFUSALS)).singleElement().asString().contains("in the final history");
+    assertThat(findViolations(Promise.REFUSALS))
+        .singleElement()
+        .asString()
+        .contains("in the final history");
   }
 
   @ParameterizedTest
   @CsvSource({"false,70000,1", "true,50000,1", "true,70000,0"})
-  void strandedWorkflowIsNotFoundOnlyAfterRetirement(boolean isPermanent, long signalMillis, int expectedCount) {
+  void strandedWorkflowIsNotFoundOnlyAfterRetirement(
+      boolean isPermanent, long signalMillis, int expectedCount) {
     isOutagePermanent = isPermanent;
     addOperation(Kind.START, "east", 20_000, Answer.ACKNOWLEDGED, RUN_ID);
     addOperation(Kind.SIGNAL, "west", signalMillis, Answer.REFUSED, "NOT_FOUND");
@@ -111,18 +131,28 @@ final class ControlRulesTest {
 
   @Test
   void allowsOnePercentOfFailuresOutsideHoldAndFailover() {
-    IntStream.range(0, 99).forEach(_ -> addOperation(Kind.UPDATE, "west", 40_000, Answer.ACKNOWLEDGED, ""));
+    IntStream.range(0, 99)
+        .forEach(_ -> addOperation(Kind.UPDATE, "west", 40_000, Answer.ACKNOWLEDGED, ""));
     addOperation(Kind.UPDATE, "east", 20_000, Answer.NONE, "");
     addOperation(Kind.UPDATE, "west", 40_000, Answer.NONE, "");
     assertThat(findViolations(Promise.CONTROL_AVAILABILITY)).isEmpty();
 
     Call retriedCall = RecordBuilder.createCall("west", 40_000);
-    operations.add(new Operation(Kind.UPDATE, WORKFLOW_ID, OPERATION_ID, retriedCall, Answer.ACKNOWLEDGED, "", Set.of("west")));
+    operations.add(
+        new Operation(
+            Kind.UPDATE,
+            WORKFLOW_ID,
+            OPERATION_ID,
+            retriedCall,
+            Answer.ACKNOWLEDGED,
+            "",
+            Set.of("west")));
 
     assertThat(findViolations(Promise.CONTROL_AVAILABILITY)).hasSize(2);
   }
 
-  private void addOperation(Kind kind, String site, long startMillis, Answer answer, String result) {
+  private void addOperation(
+      Kind kind, String site, long startMillis, Answer answer, String result) {
     Call call = RecordBuilder.createCall(site, startMillis);
     operations.add(new Operation(kind, WORKFLOW_ID, OPERATION_ID, call, answer, result, Set.of()));
   }
@@ -132,7 +162,8 @@ final class ControlRulesTest {
   }
 
   private void addTerminatedRun() {
-    HistoryEvent.Builder event = createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1_000);
+    HistoryEvent.Builder event =
+        createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1_000);
     event.getWorkflowExecutionTerminatedEventAttributesBuilder().setReason(OPERATION_ID);
     addRun(event);
   }
@@ -142,7 +173,9 @@ final class ControlRulesTest {
   }
 
   private static HistoryEvent.Builder createEvent(EventType type, long timeMillis) {
-    return HistoryEvent.newBuilder().setEventType(type).setEventTime(Timestamps.fromMillis(timeMillis));
+    return HistoryEvent.newBuilder()
+        .setEventType(type)
+        .setEventTime(Timestamps.fromMillis(timeMillis));
   }
 
   private List<String> findViolations(Promise promise) {

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.check.rule;
 
-import dev.anabranch.tools.check.record.ControlRecord;
 import static dev.anabranch.tools.check.rule.RecordBuilder.createCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.ControlRecord;
 import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.Observation.StepDispatch;
@@ -236,7 +236,8 @@ class FeatureRulesTest {
         ImmutableListMultimap.<String, FinalRun>builder().putAll("east", runs).build(),
         new PublishedReports(
             DescribeNamespaceResponse.getDefaultInstance(), rollbacks.build(), Set.of()),
-        new RetentionRecord(RETENTION, views, Map.of("expiring", CLOSE_MILLIS), rollbacks.build()), ControlRecord.EMPTY,
+        new RetentionRecord(RETENTION, views, Map.of("expiring", CLOSE_MILLIS), rollbacks.build()),
+        ControlRecord.EMPTY,
         Duration.ZERO);
   }
 }

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.check.rule;
 
-import dev.anabranch.tools.check.record.ControlRecord;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.util.Timestamps;
@@ -21,6 +20,7 @@ import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.tools.check.record.Call;
 import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.ControlRecord;
 import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Isolation;
 import dev.anabranch.tools.check.record.Observation;
@@ -66,7 +66,7 @@ final class RecordBuilder {
   final RollbackRecord.Builder rollback = createRollback();
   final DescribeNamespaceResponse.Builder namespace = createNamespace();
   ControlRecord control = ControlRecord.EMPTY;
- int eventCountAtWest = Integer.MAX_VALUE;
+  int eventCountAtWest = Integer.MAX_VALUE;
 
   RecordBuilder() {
     StepDispatch repeatedStep = createDispatch("west", 11_000, "second", FIRST_RESULT);
@@ -156,7 +156,8 @@ final class RecordBuilder {
             namespace.build(),
             ImmutableListMultimap.of(WORKFLOW_ID, new SiteRollback("east", rollback.build())),
             lateSignals),
-        RetentionRecord.EMPTY, control,
+        RetentionRecord.EMPTY,
+        control,
         Duration.ZERO);
   }
 

@@ -1,20 +1,16 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.protocol.ApiException;
-import com.google.rpc.Code;
-import io.temporal.api.common.v1.Payloads;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
-import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.Message;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -25,12 +21,16 @@ import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.environment.SimulationFailure;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -198,14 +198,17 @@ final class InvariantMonitorTest {
   @Test
   void rejectsNotFoundWhileAcknowledgedStartIsStranded() {
     monitor.expectConfirmedControlOperations();
-    observeCall(storeRequestedStart(), StartWorkflowExecutionResponse.newBuilder().setRunId("run-1").build());
+    observeCall(
+        storeRequestedStart(),
+        StartWorkflowExecutionResponse.newBuilder().setRunId("run-1").build());
     observeRefusal(requests.createSignal("shipment", "arrived"), Code.NOT_FOUND);
 
     assertViolation("StrandedStartInvariant: the acknowledged START request-default-1");
   }
 
   private StartWorkflowExecutionRequest storeRequestedStart() {
-    StartWorkflowExecutionRequest request = requests.createStart("shipment", Payloads.getDefaultInstance());
+    StartWorkflowExecutionRequest request =
+        requests.createStart("shipment", Payloads.getDefaultInstance());
     Transition.Builder transition = start.toBuilder();
     transition.getRecordsBuilder(0).getRunStartedBuilder().setRequestId(request.getRequestId());
     storeTransitions("east", transition.build());
@@ -215,22 +218,32 @@ final class InvariantMonitorTest {
   private void acknowledgeTermination() {
     monitor.expectConfirmedControlOperations();
     Transition.Builder termination = startTransition(10, 2, start.getId()).setRunId("run-1");
-    termination.addRecordsBuilder().getEventBuilder().setEventId(2)
+    termination
+        .addRecordsBuilder()
+        .getEventBuilder()
+        .setEventId(2)
         .setEventType(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)
-        .getWorkflowExecutionTerminatedEventAttributesBuilder().setReason("request-default-1");
+        .getWorkflowExecutionTerminatedEventAttributesBuilder()
+        .setReason("request-default-1");
     storeTransitions("east", start, termination.build());
-    observeCall(requests.createTerminate("shipment"), TerminateWorkflowExecutionResponse.getDefaultInstance());
+    observeCall(
+        requests.createTerminate("shipment"),
+        TerminateWorkflowExecutionResponse.getDefaultInstance());
   }
 
   private void observeRefusal(Message request, Code code) {
     scheduler.runFor(Duration.ofMillis(1));
     long nowNanos = scheduler.getNowNanos();
-    monitor.observeCall(new CallRecord("west", request, null, new ApiException(code, "refused"), nowNanos, nowNanos));
+    monitor.observeCall(
+        new CallRecord(
+            "west", request, null, new ApiException(code, "refused"), nowNanos, nowNanos));
   }
 
   private void assertFinalViolation(String message) {
     FinalState state = new FinalState(List.copyOf(monitor.getLedger().getTrees()), List.of());
-    assertThatThrownBy(() -> monitor.checkFinalState(state)).isInstanceOf(SimulationFailure.class).hasMessageContaining(message);
+    assertThatThrownBy(() -> monitor.checkFinalState(state))
+        .isInstanceOf(SimulationFailure.class)
+        .hasMessageContaining(message);
   }
 
   private void storeTransitions(String site, Transition... transitions) {
