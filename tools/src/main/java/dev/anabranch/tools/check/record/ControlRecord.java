@@ -23,6 +23,9 @@ public record ControlRecord(
   /** The input of a step that no control operation has caused. */
   public static final String REGULAR_STEP_INPUT = "regular";
 
+  /** The input of the step after a cancellation. That of an update's step is the update ID. */
+  public static final String COMPENSATION_INPUT = "compensation";
+
   /** The requests of a client. */
   public enum Kind {
     START,

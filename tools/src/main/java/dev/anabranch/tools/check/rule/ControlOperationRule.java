@@ -53,7 +53,9 @@ final class ControlOperationRule implements Rule {
           originalEffects.stream().anyMatch(event -> hasResult(event, operation.result()));
       // A stop at a site that lacks the start makes that start lose.
       case CANCELLATION, TERMINATION -> runs.isEmpty() || !originalEffects.isEmpty();
-      case DELETION -> runs.isEmpty();
+      // Only the runs that an earlier reset or replacement has terminated remain.
+      case DELETION ->
+          runs.stream().allMatch(run -> wasTerminatedBy(run, operation.call().startMillis()));
       case RESET, REPLACEMENT ->
           runs.stream().anyMatch(run -> run.runId().equals(operation.result()));
       case BATCH_TERMINATION -> !effects.isEmpty();
@@ -68,6 +70,12 @@ final class ControlOperationRule implements Rule {
       // The update that follows the creation of a schedule is refused if that has rolled back.
       case SCHEDULE_CREATION, START, CONFLICTING_START, SIGNAL -> true;
     };
+  }
+
+  private static boolean wasTerminatedBy(FinalRun run, long timeMillis) {
+    HistoryEvent lastEvent = run.events().getLast();
+    return lastEvent.hasWorkflowExecutionTerminatedEventAttributes()
+        && Timestamps.toMillis(lastEvent.getEventTime()) <= timeMillis;
   }
 
   private static boolean hasResult(HistoryEvent event, String result) {

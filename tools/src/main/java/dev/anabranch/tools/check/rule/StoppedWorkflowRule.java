@@ -8,7 +8,6 @@ import dev.anabranch.tools.check.record.ControlRecord.Answer;
 import dev.anabranch.tools.check.record.ControlRecord.Kind;
 import dev.anabranch.tools.check.record.ControlRecord.Operation;
 import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
-import dev.anabranch.tools.check.record.SdkPayloads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +15,7 @@ import java.util.Set;
 /**
  * No step is dispatched after an acknowledged termination, deletion, reset or replacement of its
  * run, and no earlier request opens a run after an acknowledged stop. The step of an update or a
- * cancellation runs only on the winning branch.
+ * cancellation runs only if that operation does not roll back.
  */
 final class StoppedWorkflowRule implements Rule {
   @Override
@@ -41,7 +40,7 @@ final class StoppedWorkflowRule implements Rule {
     Set<String> deletedIds = ControlOperationRule.listDeletedIds(control);
     control.executions().stream()
         .filter(step -> !step.input().equals(ControlRecord.REGULAR_STEP_INPUT))
-        .filter(step -> !deletedIds.contains(step.workflowId()) && !isInFinalHistory(control, step))
+        .filter(step -> !deletedIds.contains(step.workflowId()) && !hasFinalCause(control, step))
         .forEach(step -> violations.add(step + " followed a control operation that rolled back"));
     return violations;
   }
@@ -76,12 +75,14 @@ final class StoppedWorkflowRule implements Rule {
     };
   }
 
-  private static boolean isInFinalHistory(ControlRecord control, StepExecution step) {
+  private static boolean hasFinalCause(ControlRecord control, StepExecution step) {
     return control.listRuns(step.workflowId()).stream()
-        .filter(run -> run.runId().equals(step.runId()))
         .flatMap(run -> run.events().stream())
-        .filter(event -> Timestamps.toMillis(event.getEventTime()) == step.scheduledMillis())
-        .map(event -> event.getActivityTaskScheduledEventAttributes().getInput())
-        .anyMatch(input -> SdkPayloads.decodeText(input).equals(step.input()));
+        .filter(event -> Timestamps.toMillis(event.getEventTime()) <= step.scheduledMillis())
+        .anyMatch(
+            event ->
+                step.input().equals(ControlRecord.COMPENSATION_INPUT)
+                    ? event.hasWorkflowExecutionCancelRequestedEventAttributes()
+                    : ControlRecord.getOperationId(event).equals(step.input()));
   }
 }

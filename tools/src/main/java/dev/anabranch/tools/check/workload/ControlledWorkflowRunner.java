@@ -26,7 +26,9 @@ public final class ControlledWorkflowRunner implements ControlledWorkflow {
       } while (!Workflow.await(
           STEP_INTERVAL, () -> finishRequested && Workflow.isEveryHandlerFinished()));
     } catch (ActivityFailure | CanceledFailure cancellation) {
-      Workflow.newDetachedCancellationScope(() -> step.executeStep("compensation")).run();
+      Workflow.newDetachedCancellationScope(
+              () -> step.executeStep(ControlRecord.COMPENSATION_INPUT))
+          .run();
       throw cancellation;
     }
   }
