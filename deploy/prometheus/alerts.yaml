@@ -48,6 +48,15 @@ groups:
         annotations:
           summary: "Multi-site steps at {{ $labels.site }} wait for a second site"
           description: No standby site is reachable and current. Restore one, or remove the namespace's setting.
+      - alert: AnabranchUnknownWorkflows
+        expr: sum by (site, namespace) (rate(anabranch_failover_unknown_workflow_calls_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests in {{ $labels.namespace }} fail because their workflows' starts can be stranded"
+          description: >-
+            Bring the earlier active site back, or retire it. To answer NOT_FOUND instead, run
+            `anabranch namespace update {{ $labels.namespace }} --unknown-workflow-timeout 10m`.
       - alert: AnabranchReplicationLagHigh
         expr: max by (site, peer) (anabranch_replication_pending_age_seconds) > 10
         for: 1m

@@ -1,5 +1,7 @@
 package dev.anabranch.cli;
 
+import dev.anabranch.server.partition.Confirmations;
+import dev.anabranch.server.partition.LagWindows;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -88,7 +90,12 @@ class ArchitectureTest {
   }
 
   @Test
-  void engineHasNoInputOutputOrConcurrency() {
+void handlersSeeNeitherLagWindowsNorConfirmations() {
+noClasses().that().haveSimpleNameEndingWith("Handlers").or().resideInAnyPackage("dev.anabranch.server.update..", "dev.anabranch.server.control..", "dev.anabranch.server.standalone..").should().dependOnClassesThat().belongToAnyOf(LagWindows.class, Confirmations.class).check(CLASSES);
+}
+
+@Test
+void engineHasNoInputOutputOrConcurrency() {
     noClasses()
         .that()
         .resideInAPackage("dev.anabranch.engine..")

@@ -1,5 +1,13 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.engine.state.InputIds;
+import java.util.List;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
@@ -38,38 +46,36 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   private final SignalWorkflowExecutionRequest signal =
       requests.createSignal(WORKFLOW_ID, "tracking");
 
-  @Test
-  void signalToAStrandedStartIsNotRefusedWhileSdksRetry() {
-    east.holdReplication();
-    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-    east.getClient().sendSignal(signal);
-    west.getClient().failOverByForce();
-    scenario.runFor(Duration.ofSeconds(100));
-    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+@Test
+void signalToAStrandedStartIsNeverRefused() {
+east.holdReplication();
+east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+east.getClient().sendSignal(signal);
+west.getClient().failOverByForce();
+assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+scenario.runFor(Duration.ofMinutes(16));
 
-    scenario.runFor(Duration.ofSeconds(20));
-    ApiException error = retrySignal();
+ApiException error = retrySignal();
 
-    assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
-    assertThat(error.getMessage())
-        .contains("window of the failover from east", "does not know", "can still take effect");
-    finishScenario();
-    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
-  }
+assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
+assertThat(error.getMessage()).contains("window of the failover from east", "--unknown-workflow-timeout");
+assertThat(west.getCounterTotal("anabranch.failover.unknown.workflow.calls")).isEqualTo(2);
+finishScenario();
+assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+assertThat(listRollbacks(west)).isEmpty();
+}
 
-  @Test
-  @ExpectedToFail(
-      value = "The site cannot tell a late retry from a new signal",
-      withExceptions = AssertionError.class)
-  void lateRetryOfASignalToAStrandedStartIsNotRefused() {
-    east.holdReplication();
-    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-    east.getClient().sendSignal(signal);
-    west.getClient().failOverByForce();
-    scenario.runFor(Duration.ofMinutes(3));
+@Test
+void unknownWorkflowIsNotFoundAfterTheNamespacesTimeout() {
+west.getClient().call(AdminServiceGrpc.getUpdateNamespaceMethod(), UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setSettings(SettingsUpdate.newBuilder().setUnknownWorkflowTimeout(Durations.fromMinutes(1))).build());
+east.isolate();
+west.getClient().failOverByForce();
+assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
 
-    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
-  }
+scenario.runFor(Duration.ofMinutes(1));
+
+assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+}
 
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
@@ -99,7 +105,7 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
     BackgroundTaskHold read =
         west.getNodes().getFirst().getMachine().holdBackgroundTask("ActivityHandlers");
     CompletableFuture<Code> code =
-        sendCall(
+        sendAttempt(west, 
             WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
             RespondActivityTaskCompletedRequest.newBuilder()
                 .setNamespace(Scenario.NAMESPACE)
@@ -116,55 +122,9 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
     assertThat(getEvents(west, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)).hasSize(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void terminationOfARunThatAStrandedSignalStartsIsNotRefused(boolean hasTailArrived) {
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    // The input is too large for the cache of pending inputs, so their re-injection needs a read.
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
-            requests.createSignalWithStart(
-                WORKFLOW_ID, TextPayloads.encodeText("x".repeat(4096)), "open"));
-    var termination = requests.createTerminate(WORKFLOW_ID).toBuilder().setReason("recall").build();
-    east.getClient().call(getTerminateWorkflowExecutionMethod(), termination);
-    west.getClient().failOverByForce();
-    west.getClient().terminateWorkflow(WORKFLOW_ID);
-    BackgroundTaskHold read =
-        west.getNodes().getFirst().getMachine().holdBackgroundTask("PendingInputs");
-    if (hasTailArrived) {
-      scenario.healFaults();
-      scenario.runFor(Duration.ofSeconds(5));
-    }
+  private <Q extends Message, R extends Message> Code awaitCode(MethodDescriptor<Q, R> method, Q request) { return scenario.getScheduler().awaitResult(sendAttempt(west, method, request)); }
 
-    Code code =
-        scenario
-            .getScheduler()
-            .awaitResult(sendCall(getTerminateWorkflowExecutionMethod(), termination));
-
-    scenario.healFaults();
-    scenario.waitUntil("the read of the pending inputs", read::hasTask);
-    read.releaseTask();
-    finishScenario();
-    assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED))
-        .extracting(event -> event.getWorkflowExecutionTerminatedEventAttributes().getReason())
-        .containsExactly("recall");
-    assertThat(code).isEqualTo(Code.UNAVAILABLE);
-  }
-
-  private <Q extends Message, R extends Message> CompletableFuture<Code> sendCall(
-      MethodDescriptor<Q, R> method, Q request) {
-    return west.getClient()
-        .getChannel()
-        .call(method, request, Duration.ofSeconds(30))
-        .handle(
-            (_, failure) ->
-                failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
-  }
-
-  private ByteString startStrandedActivity() {
+private ByteString startStrandedActivity() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID);
     var completion =
@@ -206,26 +166,9 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
                 .build());
   }
 
-  @Test
-  void terminationOfAStrandedStartIsNotRefused() {
-    east.holdReplication();
-    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-    var termination = requests.createTerminate(WORKFLOW_ID);
-    east.getClient().call(getTerminateWorkflowExecutionMethod(), termination);
-    west.getClient().failOverByForce();
-
-    ApiException error =
-        catchApiException(
-            () -> west.getClient().callOnce(getTerminateWorkflowExecutionMethod(), termination));
-
-    finishScenario();
-    assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
-    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
-  }
-
   @ParameterizedTest
   @CsvSource({"0, false", "1, false", "0, true"})
-  void signalToARunThatClosedAfterTheFailoverIsNotRefused(int laterRunCount, boolean isDeleted) {
+  void strandedAttemptOfARefusedSignalIsLate(int laterRunCount, boolean isDeleted) {
     String runId = startReplicated(AWAIT_RELEASE);
     east.holdReplication();
     east.getClient().sendSignal(signal);
@@ -239,89 +182,120 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
       deleteRun(west, runId);
     }
 
-    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+finishScenario();
+assertThat(getSignals(west)).isEmpty();
+assertThat(listLateSignalIds(west)).containsExactly(InputIds.forSignal(signal.getRequestId()));
+}
 
-    west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-    finishScenario();
-    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
-  }
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void refusedSignalIsDeliveredOnceIfItIsSentAgain(boolean hasTailArrived) {
+startReplicated(AWAIT_RELEASE);
+east.holdReplication();
+east.getClient().sendSignal(signal);
+west.getClient().failOverByForce();
+west.getClient().terminateWorkflow(WORKFLOW_ID);
+assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+if (hasTailArrived) { finishScenario(); }
 
-  @Test
-  void signalThatNoSiteStoredIsRefusedOnceTheWindowHasClosed() {
-    startReplicated(AWAIT_RELEASE);
-    east.isolate();
-    west.getClient().failOverByForce();
-    west.getClient().terminateWorkflow(WORKFLOW_ID);
-    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+west.getClient().sendSignal(signal);
 
-    finishScenario();
-    scenario.runFor(Duration.ofSeconds(5));
+finishScenario();
+assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+assertThat(listLateSignalIds(west)).isEmpty();
+}
 
-    assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
-  }
+@Test
+void refusedSignalWithStartReopensNoRun() {
+var request = requests.createSignalWithStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)), "open").toBuilder().setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE).build();
+east.holdReplication();
+east.getClient().call(getSignalWithStartWorkflowExecutionMethod(), request);
+west.getClient().failOverByForce();
+west.startWorker();
+String runId = west.getClient().startWorkflow(WORKFLOW_ID);
+west.getClient().awaitResult(WORKFLOW_ID);
 
-  @Test
-  void signalToAClosedRunIsNotFoundWithTheWindowAfterTheRetryPeriod() {
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient().sendSignal(signal);
-    east.killNodes();
-    west.getClient().failOverByForce();
-    west.getClient().terminateWorkflow(WORKFLOW_ID);
-    scenario.runFor(Duration.ofMinutes(14));
-    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+assertThat(awaitCode(getSignalWithStartWorkflowExecutionMethod(), request)).isEqualTo(Code.ALREADY_EXISTS);
 
-    scenario.runFor(Duration.ofMinutes(1));
-    ApiException error =
-        catchApiException(
-            () ->
-                west.getClient()
-                    .callOnce(
-                        getSignalWorkflowExecutionMethod(),
-                        requests.createSignal(WORKFLOW_ID, "tracking")));
+finishScenario();
+assertThat(getCurrentRunId(west)).isEqualTo(runId);
+assertThat(getSignals(west)).isEmpty();
+}
 
-    assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
-    assertThat(error.getMessage())
-        .contains("window of the failover from east", "can still take effect");
-    west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-    finishScenario();
-    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
-  }
+@Test
+void startIsNotRefusedForARivalThatCanRollBack() {
+var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+east.holdReplication();
+east.getClient().call(getStartWorkflowExecutionMethod(), start);
+west.getClient().failOverByForce();
+NetworkFault hold = west.holdReplication();
+west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
 
-  @Test
-  void signalToARunThatClosedBeforeTheFailoverIsNotFoundAfterTheRetriesOfSdks() {
-    startReplicated(AWAIT_RELEASE);
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    scenario.awaitReplication();
-    east.isolate();
-    west.getClient().failOverByForce();
-    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.UNAVAILABLE);
+hold.heal();
+assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.ALREADY_EXISTS);
+}
 
-    scenario.runFor(Duration.ofMinutes(2));
+@Test
+void startIsNotRefusedForAClosedRunThatTheTailCanHaveDeleted() {
+String runId = startReplicated(AWAIT_RELEASE);
+east.getClient().terminateWorkflow(WORKFLOW_ID);
+east.holdReplication();
+var deletion = requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, runId));
+catchApiException(() -> east.getClient().callOnce(WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(), deletion));
+var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder().setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE).build();
+String strandedRunId = east.getClient().call(getStartWorkflowExecutionMethod(), start).getRunId();
+west.getClient().failOverByForce();
 
-    assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
-  }
+assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.UNAVAILABLE);
 
-  @Test
-  void terminationOfARunThatAStrandedSignalReopensIsNotRefused() {
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient().sendSignal(signal);
-    var termination = requests.createTerminate(WORKFLOW_ID);
-    east.getClient().call(getTerminateWorkflowExecutionMethod(), termination);
-    west.getClient().failOverByForce();
-    west.startWorker();
-    sendSignal(west, "release");
-    west.getClient().awaitResult(WORKFLOW_ID);
+finishScenario();
+assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
+}
 
-    ApiException error =
-        catchApiException(
-            () -> west.getClient().callOnce(getTerminateWorkflowExecutionMethod(), termination));
+@Test
+void refusalsDoNotWaitOutsideALagWindow() {
+east.holdReplication();
+east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+var otherSignal = requests.createSignal("missing", "tracking");
 
-    finishScenario();
-    assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
-    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
-  }
+assertThat(catchApiException(() -> east.getClient().callOnce(getStartWorkflowExecutionMethod(), start)).getCode()).isEqualTo(Code.ALREADY_EXISTS);
+assertThat(catchApiException(() -> east.getClient().callOnce(getSignalWorkflowExecutionMethod(), otherSignal)).getCode()).isEqualTo(Code.NOT_FOUND);
+}
+
+@Test
+void signalToAClosedWorkflowIsRefusedOnceTheWindowHasClosed() {
+startReplicated(AWAIT_RELEASE);
+east.getClient().terminateWorkflow(WORKFLOW_ID);
+east.isolate();
+west.getClient().failOverByForce();
+scenario.runFor(Duration.ofMinutes(3));
+assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+
+finishScenario();
+scenario.runFor(Duration.ofSeconds(5));
+
+assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+}
+
+@Test
+void signalThatNamesARunWhichClosedBeforeTheFailoverIsRefusedAtOnce() {
+String runId = startReplicated(AWAIT_RELEASE);
+east.getClient().terminateWorkflow(WORKFLOW_ID);
+east.holdReplication();
+String strandedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+west.getClient().failOverByForce();
+var request = signal.toBuilder().setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId)).build();
+
+assertThat(awaitCode(getSignalWorkflowExecutionMethod(), request)).isEqualTo(Code.NOT_FOUND);
+
+finishScenario();
+assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
+}
 
   @Test
   void runThatAStartHasJoinedIsNotClosedByTheTail() {
@@ -346,10 +320,7 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
 
   @Test
   void strandedStartDoesNotRunAfterItsRetryWasRefused() {
-    String runId = startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    String runId = startReplicated(); east.holdReplication(); east.startWorker(); east.getClient().awaitResult(WORKFLOW_ID); var start = requests.createStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)));
     east.getClient().call(getStartWorkflowExecutionMethod(), start);
     west.getClient().failOverByForce();
 

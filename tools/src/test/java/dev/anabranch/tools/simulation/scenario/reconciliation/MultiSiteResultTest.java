@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import com.google.rpc.Code;
+import io.temporal.api.common.v1.Payloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
@@ -66,7 +68,26 @@ class MultiSiteResultTest extends PaymentFixture {
                 .build()));
   }
 
-  private CompletableFuture<?> completeStandaloneStepAndPoll() {
+  @Test
+void startIsNotRefusedForAnUnconfirmedRunFromBeforeARestart() {
+updateSettings(scenario, SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
+var method = WorkflowServiceGrpc.getStartWorkflowExecutionMethod();
+var firstStart = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+var secondStart = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+east.holdReplication();
+scenario.getScheduler().awaitResult(sendAttempt(east, method, firstStart));
+east.killNodes();
+east.startNodes();
+east.getClient().awaitActive();
+
+Code code = scenario.getScheduler().awaitResult(sendAttempt(east, method, secondStart));
+
+assertThat(code).isEqualTo(Code.UNAVAILABLE);
+west.getClient().failOverByForce();
+assertThat(west.getClient().call(method, secondStart).getStarted()).isTrue();
+}
+
+private CompletableFuture<?> completeStandaloneStepAndPoll() {
     east.getClient()
         .call(
             WorkflowServiceGrpc.getStartActivityExecutionMethod(),

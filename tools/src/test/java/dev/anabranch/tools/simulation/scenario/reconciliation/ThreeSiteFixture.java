@@ -1,5 +1,10 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import com.google.rpc.Code;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -200,7 +205,12 @@ abstract class ThreeSiteFixture {
                 .build());
   }
 
-  static ApiException catchApiException(Runnable call) {
+  /** Makes one attempt, which stays in flight while the script continues. */
+static <Q extends Message, R extends Message> CompletableFuture<Code> sendAttempt(SimulatedSite site, MethodDescriptor<Q, R> method, Q request) {
+return site.getClient().getChannel().call(method, request, Duration.ofSeconds(30)).handle((_, failure) -> failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
+}
+
+static ApiException catchApiException(Runnable call) {
     ApiException error = catchThrowableOfType(ApiException.class, call::run);
     assertThat(error).as("the error of the call").isNotNull();
     return error;
