@@ -1,7 +1,5 @@
 package dev.anabranch.cli;
 
-import dev.anabranch.server.partition.Confirmations;
-import dev.anabranch.server.partition.LagWindows;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -17,6 +15,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.anabranch.server.partition.Confirmations;
+import dev.anabranch.server.partition.LagWindows;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
@@ -90,12 +90,23 @@ class ArchitectureTest {
   }
 
   @Test
-void handlersSeeNeitherLagWindowsNorConfirmations() {
-noClasses().that().haveSimpleNameEndingWith("Handlers").or().resideInAnyPackage("dev.anabranch.server.update..", "dev.anabranch.server.control..", "dev.anabranch.server.standalone..").should().dependOnClassesThat().belongToAnyOf(LagWindows.class, Confirmations.class).check(CLASSES);
-}
+  void handlersSeeNeitherLagWindowsNorConfirmations() {
+    noClasses()
+        .that()
+        .haveSimpleNameEndingWith("Handlers")
+        .or()
+        .resideInAnyPackage(
+            "dev.anabranch.server.update..",
+            "dev.anabranch.server.control..",
+            "dev.anabranch.server.standalone..")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(LagWindows.class, Confirmations.class)
+        .check(CLASSES);
+  }
 
-@Test
-void engineHasNoInputOutputOrConcurrency() {
+  @Test
+  void engineHasNoInputOutputOrConcurrency() {
     noClasses()
         .that()
         .resideInAPackage("dev.anabranch.engine..")

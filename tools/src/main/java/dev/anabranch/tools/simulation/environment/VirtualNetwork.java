@@ -51,6 +51,11 @@ public final class VirtualNetwork {
   public void setRoundTrip(String firstSite, String secondSite, Duration roundTrip) {
     roundTrips.put(List.of(firstSite, secondSite), roundTrip);
     roundTrips.put(List.of(secondSite, firstSite), roundTrip);
+    hosts.values().stream()
+        .flatMap(host -> host.linksByTarget.values().stream())
+        .flatMap(Arrays::stream)
+        .filter(Objects::nonNull)
+        .forEach(Link::updateDelay);
   }
 
   /** Silently drops every frame on the matching routes. */
@@ -282,15 +287,19 @@ public final class VirtualNetwork {
     final Route route;
     final Host source;
     final Host target;
-    final long delayNanos;
+    long delayNanos;
     long lastArrivalNanos;
 
     Link(Route route) {
       this.route = route;
       this.source = getHost(route.source());
       this.target = getHost(route.target());
+      updateDelay();
+    }
+
+    void updateDelay() {
       List<String> sites = List.of(route.source().site(), route.target().site());
-      this.delayNanos =
+      delayNanos =
           route.isBetweenSites()
               ? roundTrips.getOrDefault(sites, Duration.ofMillis(80)).toNanos() / 2
               : LOCAL_DELAY_NANOS;

@@ -1,26 +1,23 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import dev.anabranch.engine.state.InputIds;
-import java.util.List;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.protocol.namespace.SettingsUpdate;
 import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod;
-import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
-import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
@@ -33,12 +30,12 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new active site answers to the retry of a request that is stranded at the old one. */
 class LagWindowRefusalTest extends ThreeSiteFixture {
@@ -46,36 +43,44 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   private final SignalWorkflowExecutionRequest signal =
       requests.createSignal(WORKFLOW_ID, "tracking");
 
-@Test
-void signalToAStrandedStartIsNeverRefused() {
-east.holdReplication();
-east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-east.getClient().sendSignal(signal);
-west.getClient().failOverByForce();
-assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
-scenario.runFor(Duration.ofMinutes(16));
+  @Test
+  void signalToAStrandedStartIsNeverRefused() {
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    east.getClient().sendSignal(signal);
+    west.getClient().failOverByForce();
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+    scenario.runFor(Duration.ofMinutes(16));
 
-ApiException error = retrySignal();
+    ApiException error = retrySignal();
 
-assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
-assertThat(error.getMessage()).contains("window of the failover from east", "--unknown-workflow-timeout");
-assertThat(west.getCounterTotal("anabranch.failover.unknown.workflow.calls")).isEqualTo(2);
-finishScenario();
-assertThat(getSignals(west)).containsExactly(signal.getRequestId());
-assertThat(listRollbacks(west)).isEmpty();
-}
+    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(error.getMessage())
+        .contains("window of the failover from east", "--unknown-workflow-timeout");
+    assertThat(west.getCounterTotal("anabranch.failover.unknown.workflow.calls")).isEqualTo(2);
+    finishScenario();
+    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+    assertThat(listRollbacks(west)).isEmpty();
+  }
 
-@Test
-void unknownWorkflowIsNotFoundAfterTheNamespacesTimeout() {
-west.getClient().call(AdminServiceGrpc.getUpdateNamespaceMethod(), UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setSettings(SettingsUpdate.newBuilder().setUnknownWorkflowTimeout(Durations.fromMinutes(1))).build());
-east.isolate();
-west.getClient().failOverByForce();
-assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+  @Test
+  void unknownWorkflowIsNotFoundAfterTheNamespacesTimeout() {
+    west.getClient()
+        .call(
+            AdminServiceGrpc.getUpdateNamespaceMethod(),
+            UpdateNamespaceRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setSettings(
+                    SettingsUpdate.newBuilder().setUnknownWorkflowTimeout(Durations.fromMinutes(1)))
+                .build());
+    east.isolate();
+    west.getClient().failOverByForce();
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
 
-scenario.runFor(Duration.ofMinutes(1));
+    scenario.runFor(Duration.ofMinutes(1));
 
-assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
-}
+    assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+  }
 
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
@@ -105,7 +110,8 @@ assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
     BackgroundTaskHold read =
         west.getNodes().getFirst().getMachine().holdBackgroundTask("ActivityHandlers");
     CompletableFuture<Code> code =
-        sendAttempt(west, 
+        sendAttempt(
+            west,
             WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
             RespondActivityTaskCompletedRequest.newBuilder()
                 .setNamespace(Scenario.NAMESPACE)
@@ -122,9 +128,12 @@ assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
     assertThat(getEvents(west, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)).hasSize(1);
   }
 
-  private <Q extends Message, R extends Message> Code awaitCode(MethodDescriptor<Q, R> method, Q request) { return scenario.getScheduler().awaitResult(sendAttempt(west, method, request)); }
+  private <Q extends Message, R extends Message> Code awaitCode(
+      MethodDescriptor<Q, R> method, Q request) {
+    return scenario.getScheduler().awaitResult(sendAttempt(west, method, request));
+  }
 
-private ByteString startStrandedActivity() {
+  private ByteString startStrandedActivity() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID);
     var completion =
@@ -182,120 +191,148 @@ private ByteString startStrandedActivity() {
       deleteRun(west, runId);
     }
 
-assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
-west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-finishScenario();
-assertThat(getSignals(west)).isEmpty();
-assertThat(listLateSignalIds(west)).containsExactly(InputIds.forSignal(signal.getRequestId()));
-}
+    assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+    west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+    assertThat(getSignals(west)).isEmpty();
+    assertThat(listLateSignalIds(west)).containsExactly(InputIds.forSignal(signal.getRequestId()));
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void refusedSignalIsDeliveredOnceIfItIsSentAgain(boolean hasTailArrived) {
-startReplicated(AWAIT_RELEASE);
-east.holdReplication();
-east.getClient().sendSignal(signal);
-west.getClient().failOverByForce();
-west.getClient().terminateWorkflow(WORKFLOW_ID);
-assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
-west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-if (hasTailArrived) { finishScenario(); }
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedSignalIsDeliveredOnceIfItIsSentAgain(boolean hasTailArrived) {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().sendSignal(signal);
+    west.getClient().failOverByForce();
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+    west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    if (hasTailArrived) {
+      finishScenario();
+    }
 
-west.getClient().sendSignal(signal);
+    west.getClient().sendSignal(signal);
 
-finishScenario();
-assertThat(getSignals(west)).containsExactly(signal.getRequestId());
-assertThat(listLateSignalIds(west)).isEmpty();
-}
+    finishScenario();
+    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+    assertThat(listLateSignalIds(west)).isEmpty();
+  }
 
-@Test
-void refusedSignalWithStartReopensNoRun() {
-var request = requests.createSignalWithStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)), "open").toBuilder().setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE).build();
-east.holdReplication();
-east.getClient().call(getSignalWithStartWorkflowExecutionMethod(), request);
-west.getClient().failOverByForce();
-west.startWorker();
-String runId = west.getClient().startWorkflow(WORKFLOW_ID);
-west.getClient().awaitResult(WORKFLOW_ID);
+  @Test
+  void refusedSignalWithStartReopensNoRun() {
+    var request =
+        requests
+            .createSignalWithStart(
+                WORKFLOW_ID, scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)), "open")
+            .toBuilder()
+            .setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE)
+            .build();
+    east.holdReplication();
+    east.getClient().call(getSignalWithStartWorkflowExecutionMethod(), request);
+    west.getClient().failOverByForce();
+    west.startWorker();
+    String runId = west.getClient().startWorkflow(WORKFLOW_ID);
+    west.getClient().awaitResult(WORKFLOW_ID);
 
-assertThat(awaitCode(getSignalWithStartWorkflowExecutionMethod(), request)).isEqualTo(Code.ALREADY_EXISTS);
+    assertThat(awaitCode(getSignalWithStartWorkflowExecutionMethod(), request))
+        .isEqualTo(Code.ALREADY_EXISTS);
 
-finishScenario();
-assertThat(getCurrentRunId(west)).isEqualTo(runId);
-assertThat(getSignals(west)).isEmpty();
-}
+    finishScenario();
+    assertThat(getCurrentRunId(west)).isEqualTo(runId);
+    assertThat(getSignals(west)).isEmpty();
+  }
 
-@Test
-void startIsNotRefusedForARivalThatCanRollBack() {
-var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
-east.holdReplication();
-east.getClient().call(getStartWorkflowExecutionMethod(), start);
-west.getClient().failOverByForce();
-NetworkFault hold = west.holdReplication();
-west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+  @Test
+  void startIsNotRefusedForARivalThatCanRollBack() {
+    var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    east.holdReplication();
+    east.getClient().call(getStartWorkflowExecutionMethod(), start);
+    west.getClient().failOverByForce();
+    NetworkFault hold = west.holdReplication();
+    west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
 
-assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.UNAVAILABLE);
-hold.heal();
-assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.ALREADY_EXISTS);
-}
+    assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.UNAVAILABLE);
+    hold.heal();
+    assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.ALREADY_EXISTS);
+  }
 
-@Test
-void startIsNotRefusedForAClosedRunThatTheTailCanHaveDeleted() {
-String runId = startReplicated(AWAIT_RELEASE);
-east.getClient().terminateWorkflow(WORKFLOW_ID);
-east.holdReplication();
-var deletion = requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, runId));
-catchApiException(() -> east.getClient().callOnce(WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(), deletion));
-var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder().setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE).build();
-String strandedRunId = east.getClient().call(getStartWorkflowExecutionMethod(), start).getRunId();
-west.getClient().failOverByForce();
+  @Test
+  void startIsNotRefusedForAClosedRunThatTheTailCanHaveDeleted() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.holdReplication();
+    var deletion = requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, runId));
+    catchApiException(
+        () ->
+            east.getClient()
+                .callOnce(WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(), deletion));
+    var start =
+        requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE)
+            .build();
+    String strandedRunId =
+        east.getClient().call(getStartWorkflowExecutionMethod(), start).getRunId();
+    west.getClient().failOverByForce();
 
-assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.UNAVAILABLE);
+    assertThat(awaitCode(getStartWorkflowExecutionMethod(), start)).isEqualTo(Code.UNAVAILABLE);
 
-finishScenario();
-assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
-}
+    finishScenario();
+    assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
+  }
 
-@Test
-void refusalsDoNotWaitOutsideALagWindow() {
-east.holdReplication();
-east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
-var otherSignal = requests.createSignal("missing", "tracking");
+  @Test
+  void refusalsDoNotWaitOutsideALagWindow() {
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    var otherSignal = requests.createSignal("missing", "tracking");
 
-assertThat(catchApiException(() -> east.getClient().callOnce(getStartWorkflowExecutionMethod(), start)).getCode()).isEqualTo(Code.ALREADY_EXISTS);
-assertThat(catchApiException(() -> east.getClient().callOnce(getSignalWorkflowExecutionMethod(), otherSignal)).getCode()).isEqualTo(Code.NOT_FOUND);
-}
+    assertThat(
+            catchApiException(
+                    () -> east.getClient().callOnce(getStartWorkflowExecutionMethod(), start))
+                .getCode())
+        .isEqualTo(Code.ALREADY_EXISTS);
+    assertThat(
+            catchApiException(
+                    () ->
+                        east.getClient().callOnce(getSignalWorkflowExecutionMethod(), otherSignal))
+                .getCode())
+        .isEqualTo(Code.NOT_FOUND);
+  }
 
-@Test
-void signalToAClosedWorkflowIsRefusedOnceTheWindowHasClosed() {
-startReplicated(AWAIT_RELEASE);
-east.getClient().terminateWorkflow(WORKFLOW_ID);
-east.isolate();
-west.getClient().failOverByForce();
-scenario.runFor(Duration.ofMinutes(3));
-assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+  @Test
+  void signalToAClosedWorkflowIsRefusedOnceTheWindowHasClosed() {
+    startReplicated(AWAIT_RELEASE);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.isolate();
+    west.getClient().failOverByForce();
+    scenario.runFor(Duration.ofMinutes(3));
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
 
-finishScenario();
-scenario.runFor(Duration.ofSeconds(5));
+    finishScenario();
+    scenario.runFor(Duration.ofSeconds(5));
 
-assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
-}
+    assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+  }
 
-@Test
-void signalThatNamesARunWhichClosedBeforeTheFailoverIsRefusedAtOnce() {
-String runId = startReplicated(AWAIT_RELEASE);
-east.getClient().terminateWorkflow(WORKFLOW_ID);
-east.holdReplication();
-String strandedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-west.getClient().failOverByForce();
-var request = signal.toBuilder().setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId)).build();
+  @Test
+  void signalThatNamesARunWhichClosedBeforeTheFailoverIsRefusedAtOnce() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.holdReplication();
+    String strandedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    west.getClient().failOverByForce();
+    var request =
+        signal.toBuilder()
+            .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId))
+            .build();
 
-assertThat(awaitCode(getSignalWorkflowExecutionMethod(), request)).isEqualTo(Code.NOT_FOUND);
+    assertThat(awaitCode(getSignalWorkflowExecutionMethod(), request)).isEqualTo(Code.NOT_FOUND);
 
-finishScenario();
-assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
-}
+    finishScenario();
+    assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
+  }
 
   @Test
   void runThatAStartHasJoinedIsNotClosedByTheTail() {
@@ -320,7 +357,13 @@ assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
 
   @Test
   void strandedStartDoesNotRunAfterItsRetryWasRefused() {
-    String runId = startReplicated(); east.holdReplication(); east.startWorker(); east.getClient().awaitResult(WORKFLOW_ID); var start = requests.createStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)));
+    String runId = startReplicated();
+    east.holdReplication();
+    east.startWorker();
+    east.getClient().awaitResult(WORKFLOW_ID);
+    var start =
+        requests.createStart(
+            WORKFLOW_ID, scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)));
     east.getClient().call(getStartWorkflowExecutionMethod(), start);
     west.getClient().failOverByForce();
 

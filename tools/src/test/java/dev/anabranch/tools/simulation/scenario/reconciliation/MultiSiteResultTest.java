@@ -1,15 +1,15 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import com.google.rpc.Code;
-import io.temporal.api.common.v1.Payloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import io.temporal.api.common.v1.ActivityType;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollActivityExecutionRequest;
@@ -69,25 +69,28 @@ class MultiSiteResultTest extends PaymentFixture {
   }
 
   @Test
-void startIsNotRefusedForAnUnconfirmedRunFromBeforeARestart() {
-updateSettings(scenario, SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
-var method = WorkflowServiceGrpc.getStartWorkflowExecutionMethod();
-var firstStart = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
-var secondStart = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
-east.holdReplication();
-scenario.getScheduler().awaitResult(sendAttempt(east, method, firstStart));
-east.killNodes();
-east.startNodes();
-east.getClient().awaitActive();
+  void startIsNotRefusedForAnUnconfirmedRunFromBeforeARestart() {
+    updateSettings(
+        scenario,
+        SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
+    var method = WorkflowServiceGrpc.getStartWorkflowExecutionMethod();
+    var firstStart = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    var secondStart =
+        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    east.holdReplication();
+    scenario.getScheduler().awaitResult(sendAttempt(east, method, firstStart));
+    east.killNodes();
+    east.startNodes();
+    east.getClient().awaitActive();
 
-Code code = scenario.getScheduler().awaitResult(sendAttempt(east, method, secondStart));
+    Code code = scenario.getScheduler().awaitResult(sendAttempt(east, method, secondStart));
 
-assertThat(code).isEqualTo(Code.UNAVAILABLE);
-west.getClient().failOverByForce();
-assertThat(west.getClient().call(method, secondStart).getStarted()).isTrue();
-}
+    assertThat(code).isEqualTo(Code.UNAVAILABLE);
+    west.getClient().failOverByForce();
+    assertThat(west.getClient().call(method, secondStart).getStarted()).isTrue();
+  }
 
-private CompletableFuture<?> completeStandaloneStepAndPoll() {
+  private CompletableFuture<?> completeStandaloneStepAndPoll() {
     east.getClient()
         .call(
             WorkflowServiceGrpc.getStartActivityExecutionMethod(),

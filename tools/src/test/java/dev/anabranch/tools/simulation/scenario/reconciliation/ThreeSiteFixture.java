@@ -1,16 +1,13 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import com.google.rpc.Code;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import com.google.protobuf.Message;
-import io.grpc.MethodDescriptor;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
@@ -35,6 +32,7 @@ import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.grpc.MethodDescriptor;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
@@ -44,8 +42,10 @@ import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Three sites of one node each, active at east, and the steps that the failover cases share. */
 abstract class ThreeSiteFixture {
@@ -206,11 +206,17 @@ abstract class ThreeSiteFixture {
   }
 
   /** Makes one attempt, which stays in flight while the script continues. */
-static <Q extends Message, R extends Message> CompletableFuture<Code> sendAttempt(SimulatedSite site, MethodDescriptor<Q, R> method, Q request) {
-return site.getClient().getChannel().call(method, request, Duration.ofSeconds(30)).handle((_, failure) -> failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
-}
+  static <Q extends Message, R extends Message> CompletableFuture<Code> sendAttempt(
+      SimulatedSite site, MethodDescriptor<Q, R> method, Q request) {
+    return site.getClient()
+        .getChannel()
+        .call(method, request, Duration.ofSeconds(30))
+        .handle(
+            (_, failure) ->
+                failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
+  }
 
-static ApiException catchApiException(Runnable call) {
+  static ApiException catchApiException(Runnable call) {
     ApiException error = catchThrowableOfType(ApiException.class, call::run);
     assertThat(error).as("the error of the call").isNotNull();
     return error;
