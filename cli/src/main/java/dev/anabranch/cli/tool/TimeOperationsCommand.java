@@ -61,13 +61,15 @@ public final class TimeOperationsCommand implements Callable<Integer> {
   }
 
   private static void printTimings(List<OperationTiming> timings, PrintWriter writer) {
-    TextTable table = new TextTable("OPERATION", "ADDRESS", "SAMPLES", "MEDIAN MS", "MAX MS");
+    TextTable table =
+        new TextTable("OPERATION", "ADDRESS", "SAMPLES", "MEDIAN MS", "P99 MS", "MAX MS");
     for (OperationTiming timing : timings) {
       table.addRow(
           timing.operation(),
           timing.address(),
           timing.sampleCount(),
           "%.1f".formatted(timing.medianMillis()),
+          "%.1f".formatted(timing.p99Millis()),
           "%.1f".formatted(timing.maxMillis()));
     }
     writer.println();

@@ -12,6 +12,8 @@ public enum Operation {
   QUERY_2_MB(true, server -> server.timeQuery(Operation.LARGE_BYTES)),
   UPDATE(false, server -> server.timeUpdate(Operation.SMALL_BYTES)),
   UPDATE_2_MB(true, server -> server.timeUpdate(Operation.LARGE_BYTES)),
+  CANCEL(false, TimedServer::timeCancellation),
+  TERMINATE(false, TimedServer::timeTermination),
   DESCRIBE(false, server -> server.timeDescribe(1)),
   DESCRIBE_2000_ACTIVITIES(true, server -> server.timeDescribe(2_000)),
   LIST(false, server -> server.timeList(10)),

@@ -60,6 +60,7 @@ public final class OperationBenchmark {
               servers.get(index).getAddress(),
               sampleCount,
               nanos[sampleCount / 2] / NANOS_PER_MILLI,
+              nanos[Math.ceilDiv(sampleCount * 99, 100) - 1] / NANOS_PER_MILLI,
               nanos[sampleCount - 1] / NANOS_PER_MILLI));
     }
     return timings;

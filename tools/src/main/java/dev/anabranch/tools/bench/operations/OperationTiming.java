@@ -2,4 +2,9 @@ package dev.anabranch.tools.bench.operations;
 
 /** The latency of one operation on one server. */
 public record OperationTiming(
-    Operation operation, String address, int sampleCount, double medianMillis, double maxMillis) {}
+    Operation operation,
+    String address,
+    int sampleCount,
+    double medianMillis,
+    double p99Millis,
+    double maxMillis) {}

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.anabranch.tools.bench.operations.TimedWorkflow.Mode;
 import dev.anabranch.tools.cluster.Polling;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
@@ -120,6 +121,21 @@ final class TimedServer implements AutoCloseable {
                     stub.update("measurePayload", Integer.class, (Object) payload),
                     payloadBytes));
     stub.terminate("timed");
+    return nanos;
+  }
+
+  long timeCancellation() {
+    WorkflowStub stub = startIdleWorkflow(Mode.AWAIT_SIGNAL, 0, NO_PAYLOAD);
+    long nanos = measureNanos(stub::cancel);
+    checkSingleEvent(stub, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED);
+    stub.terminate("timed");
+    return nanos;
+  }
+
+  long timeTermination() {
+    WorkflowStub stub = startIdleWorkflow(Mode.AWAIT_SIGNAL, 0, NO_PAYLOAD);
+    long nanos = measureNanos(() -> stub.terminate("timed"));
+    checkSingleEvent(stub, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED);
     return nanos;
   }
 
@@ -243,6 +259,14 @@ final class TimedServer implements AutoCloseable {
 
   private void checkResult(WorkflowStub stub, long expected) {
     checkCount("workflow result", stub.getResult(Long.class), expected);
+  }
+
+  private void checkSingleEvent(WorkflowStub stub, EventType type) {
+    String workflowId = requireNonNull(stub.getExecution()).getWorkflowId();
+    checkCount(
+        "count of " + type,
+        client.streamHistory(workflowId).filter(event -> event.getEventType() == type).count(),
+        1);
   }
 
   private void checkCount(String name, long actual, long expected) {
