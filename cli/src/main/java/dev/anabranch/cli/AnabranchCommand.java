@@ -8,6 +8,7 @@ import dev.anabranch.cli.server.DevCommand;
 import dev.anabranch.cli.server.NodeCommand;
 import dev.anabranch.cli.server.SecurityCommand;
 import dev.anabranch.cli.server.ServerCommand;
+import dev.anabranch.cli.server.SiteCommand;
 import dev.anabranch.cli.tool.BenchCommand;
 import dev.anabranch.cli.tool.CheckCommand;
 import dev.anabranch.cli.tool.ClusterCommand;
@@ -63,6 +64,7 @@ public final class AnabranchCommand {
             DemoCommand.class,
             DevCommand.class,
             ServerCommand.class,
+            SiteCommand.class,
             NodeCommand.class,
             SecurityCommand.class,
             BackupCommand.class,

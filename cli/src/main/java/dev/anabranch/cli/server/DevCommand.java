@@ -1,11 +1,13 @@
 package dev.anabranch.cli.server;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.server.config.Address;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.config.NodeConfigBuilder;
 import dev.anabranch.server.node.ServerMain;
 import dev.anabranch.server.node.ServerOptions;
+import dev.anabranch.server.node.ServerProcess;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -61,15 +63,20 @@ public final class DevCommand implements Callable<Integer> {
     ServerMain.runServer(
         config,
         new ServerOptions(false, false),
-        server -> {
-          PrintWriter output = command.commandLine().getOut();
-          output.printf("Anabranch is ready. Ctrl-C stops it.%n");
-          output.printf("  Clients:    %s:%d%n", HOST, server.getClientPort());
-          output.printf("  Namespace:  default%n");
-          output.printf("  Console:    http://%s:%d%n", HOST, server.getHttpPort());
-          output.printf("  Data:       %s%n", config.dataDirectory()).flush();
-        });
+        server ->
+            Futures.runOnSuccess(
+                server.initSite().thenCompose(_ -> server.getReadiness()),
+                () -> printAddresses(server, config)));
     return 0;
+  }
+
+  private void printAddresses(ServerProcess server, NodeConfig config) {
+    PrintWriter output = command.commandLine().getOut();
+    output.printf("Anabranch is ready. Ctrl-C stops it.%n");
+    output.printf("  Clients:    %s:%d%n", HOST, server.getClientPort());
+    output.printf("  Namespace:  default%n");
+    output.printf("  Console:    http://%s:%d%n", HOST, server.getHttpPort());
+    output.printf("  Data:       %s%n", config.dataDirectory()).flush();
   }
 
   private NodeConfig createConfig() {

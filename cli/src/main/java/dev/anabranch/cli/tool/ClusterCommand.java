@@ -8,6 +8,7 @@ import dev.anabranch.tools.cluster.Slowdown;
 import dev.anabranch.tools.link.LinkFault;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -93,9 +94,12 @@ public final class ClusterCommand {
     selection.applyAction(
         cluster -> {
           cluster.kill(selection.target);
+          boolean isWiped = !Files.exists(cluster.getDataDirectory(selection.target));
           cluster.start(selection.target);
           if (!noWait) {
             cluster.waitUntilReady(selection.target);
+          } else if (isWiped) {
+            cluster.initSite(selection.target);
           }
         });
   }

@@ -13,7 +13,7 @@ import dev.anabranch.cluster.transport.NodeId;
 public final class FoundingFilter {
   private final String localSite;
   private volatile long foundingId;
-  private volatile int pastMetadataVoterCount;
+  private volatile boolean isNodeRemoved;
   private volatile boolean isConfirmed = true;
   private volatile ElectionScope globalScope = ElectionScope.DEFAULT;
 
@@ -26,9 +26,9 @@ public final class FoundingFilter {
     foundingId = id;
   }
 
-  /** Sets the number of nodes that are known to have been voters of the site metadata group. */
-  public void setPastMetadataVoterCount(int count) {
-    pastMetadataVoterCount = count;
+  /** While set, the replicas of the site's groups neither answer nor start elections. */
+  public void setNodeRemoved(boolean isRemoved) {
+    isNodeRemoved = isRemoved;
   }
 
   public void setConfirmed(boolean confirmed) {
@@ -48,8 +48,8 @@ public final class FoundingFilter {
     return foundingId;
   }
 
-  int getPastMetadataVoterCount() {
-    return pastMetadataVoterCount;
+  boolean isSuspended(GroupId group) {
+    return isNodeRemoved && group.kind() != GroupKind.GLOBAL_METADATA;
   }
 
   /** Returns whether to process the Raft messages of {@code source}. */

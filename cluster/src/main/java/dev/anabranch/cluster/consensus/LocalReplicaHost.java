@@ -174,11 +174,22 @@ public final class LocalReplicaHost implements ReplicaHost {
 
   @Override
   public CompletableFuture<Void> dropReplica(GroupId group) {
+    return dropDurably(group, /* keepsVoteFloor= */ true);
+  }
+
+  @Override
+  public CompletableFuture<Void> dropDivergedReplica(GroupId group) {
+    return dropDurably(group, /* keepsVoteFloor= */ false);
+  }
+
+  private CompletableFuture<Void> dropDurably(GroupId group, boolean keepsVoteFloor) {
     return callLoop(
         group,
         loop -> {
-          loop.dropReplica(group);
-          return CompletableFuture.completedFuture(null);
+          loop.dropReplica(group, keepsVoteFloor);
+          CompletableFuture<Void> synced = new CompletableFuture<>();
+          host.writeAheadLog().sync(() -> loop.getLoop().execute(() -> synced.complete(null)));
+          return synced;
         });
   }
 
@@ -259,11 +270,9 @@ public final class LocalReplicaHost implements ReplicaHost {
         messagesByLoop.computeIfAbsent(loop, _ -> new ArrayList<>()).add(message);
       }
     }
-    boolean isSourceOutdated =
-        batch.getPastMetadataVoterCount() < host.foundingFilter().getPastMetadataVoterCount();
+
     messagesByLoop.forEach(
-        (loop, messages) ->
-            loop.submitInput(() -> loop.handleMessages(source, isSourceOutdated, messages)));
+        (loop, messages) -> loop.submitInput(() -> loop.handleMessages(source, messages)));
   }
 
   private void dispatchDisconnect(NodeId peer, TrafficClass trafficClass) {

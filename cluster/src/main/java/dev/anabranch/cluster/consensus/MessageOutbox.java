@@ -48,7 +48,7 @@ final class MessageOutbox {
 
   private void sendBatch(NodeId target, PeerBatch batch) {
     batch.messages.setFoundingId(foundingFilter.getFoundingId());
-    batch.messages.setPastMetadataVoterCount(foundingFilter.getPastMetadataVoterCount());
+
     transport.send(target, messageType, batch.messages.build());
   }
 }

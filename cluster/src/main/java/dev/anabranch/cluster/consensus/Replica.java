@@ -119,7 +119,7 @@ final class Replica {
   }
 
   void handleTick(long tickNumber) {
-    if (isDropped()) {
+    if (isDropped() || host.foundingFilter().isSuspended(group)) {
       return;
     }
     replicatedLog.handleTick(tickNumber);
@@ -132,22 +132,9 @@ final class Replica {
     requestCycle();
   }
 
-  /**
-   * Returns whether to process the messages of a {@code node} that has missed a change of the
-   * site's metadata voters. Former voters on disk copies can have formed a second group with higher
-   * terms. Any other node learns of the change from its next heartbeat. That needs a metadata
-   * leader, so the metadata group ignores only the voters that its log has removed.
-   */
-  boolean acceptsOutdatedNode(NodeId node) {
-    return switch (group.kind()) {
-      case PARTITION -> log.getMembers().isMember(node);
-      case SITE_METADATA -> !log.getMembers().formerVoters().contains(node);
-      case GLOBAL_METADATA -> true;
-    };
-  }
-
   void handleMessage(NodeId source, RaftMessage message) {
-    if (lineage != null && !lineage.admitMessage(message)) {
+    if (host.foundingFilter().isSuspended(group)
+        || (lineage != null && !lineage.admitMessage(message))) {
       return;
     }
     // A dropped replica votes as an empty one, because its disk can be a copy from before it joined
@@ -330,13 +317,16 @@ final class Replica {
   }
 
   /** Stops this replica. Returns the state of the empty one that takes its place. */
-  RecoveredReplica closeForDrop() {
+  RecoveredReplica closeForDrop(boolean keepsVoteFloor) {
     isClosed = true;
     status = null;
     sessions.close();
     log.raiseVoteFloor(getAppliedEntry());
-    HardState dropped = log.getHardState().toBuilder().setDropped(true).build();
-    return new RecoveredReplica(group, dropped, new EntryIndex(), rows.getApplied(), false);
+    HardState.Builder dropped = log.getHardState().toBuilder().setDropped(true);
+    if (!keepsVoteFloor) {
+      dropped.clearVoteFloor();
+    }
+    return new RecoveredReplica(group, dropped.build(), new EntryIndex(), rows.getApplied(), false);
   }
 
   boolean isDropped() {

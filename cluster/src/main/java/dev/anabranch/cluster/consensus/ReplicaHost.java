@@ -66,8 +66,14 @@ public interface ReplicaHost extends AutoCloseable {
    */
   CompletableFuture<Void> takeOverLeadership(GroupId group, long term);
 
-  /** Deletes the local replica's data. Call it after this node was removed from {@code group}. */
+  /** Deletes the local replica durably. Call it after this node was removed from {@code group}. */
   CompletableFuture<Void> dropReplica(GroupId group);
+
+  /**
+   * Like {@link #dropReplica}, for a replica whose log can have diverged. As on an empty disk, the
+   * position of that log restricts no later vote.
+   */
+  CompletableFuture<Void> dropDivergedReplica(GroupId group);
 
   /** Returns the status of every local replica, sorted by group. It can be one tick old. */
   List<ReplicaStatus> getStatuses();

@@ -110,10 +110,10 @@ final class ReplicaLoop {
     }
   }
 
-  void dropReplica(GroupId group) {
+  void dropReplica(GroupId group, boolean keepsVoteFloor) {
     Replica replica = getOrAddReplica(group.getNumber());
     if (!replica.isDropped()) {
-      addReplica(replica.closeForDrop());
+      addReplica(replica.closeForDrop(keepsVoteFloor));
     }
   }
 
@@ -131,21 +131,14 @@ final class ReplicaLoop {
         });
   }
 
-  /** With {@code isSourceOutdated}, the source knows fewer past metadata voters than this node. */
-  void handleMessages(NodeId source, boolean isSourceOutdated, List<RaftMessage> messages) {
+  void handleMessages(NodeId source, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
       if (message.hasRemovalNotice() && host.options().acceptsDataLoss()) {
         noticesByGroup.merge(
             message.getGroup(), new ReceivedNotice(source, message), ReceivedNotice::selectNewer);
       }
       if (!message.hasRemovalNotice() || replicas.containsKey(message.getGroup())) {
-        Replica replica = getOrAddReplica(message.getGroup());
-        // Unlike the loss of any other message, that of a removal notice can permit an election.
-        if (!isSourceOutdated
-            || message.hasRemovalNotice()
-            || replica.acceptsOutdatedNode(source)) {
-          replica.handleMessage(source, message);
-        }
+        getOrAddReplica(message.getGroup()).handleMessage(source, message);
       }
     }
   }

@@ -119,11 +119,6 @@ final class ClusterView implements Topology {
   }
 
   @Override
-  public boolean isFoundedFromBackup() {
-    return !state.getRestore().getBackupId().isEmpty();
-  }
-
-  @Override
   public long getBackupMillis() {
     return state.getRestore().getCreateMillis();
   }

@@ -12,9 +12,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,10 +40,17 @@ final class GroupReconciler implements GroupLeader {
   private final ReplicaHost replicaHost;
   private final NodeClock clock;
   private final NodeId localNode;
+  private final VoterRegistry voterRegistry;
   private long lastVoterChangeNanos;
   private boolean stepRunning;
 
-  GroupReconciler(GroupId group, ReplicaHost replicaHost, NodeClock clock, NodeId localNode) {
+  GroupReconciler(
+      GroupId group,
+      ReplicaHost replicaHost,
+      NodeClock clock,
+      NodeId localNode,
+      VoterRegistry voterRegistry) {
+    this.voterRegistry = voterRegistry;
     this.group = group;
     this.replicaHost = replicaHost;
     this.clock = clock;
@@ -61,7 +69,7 @@ final class GroupReconciler implements GroupLeader {
     }
     stepRunning = true;
     return startStep(status, request)
-        .whenComplete((_, _) -> stepRunning = false)
+        .whenCompleteAsync((_, _) -> stepRunning = false, replicaHost.getLoop(group))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
@@ -85,7 +93,7 @@ final class GroupReconciler implements GroupLeader {
     for (NodeId target : targets) {
       if (!status.voters().contains(target)) {
         return status.learners().contains(target)
-            ? changeVoters(() -> replicaHost.promoteLearner(group, target), "Added", target)
+            ? changeVoters(status, target)
             : replicaHost.addLearner(group, target);
       }
     }
@@ -104,24 +112,41 @@ final class GroupReconciler implements GroupLeader {
             .min(Comparator.comparing(node -> !status.laggingMembers().contains(node)))
             .orElse(null);
     if (voter != null) {
-      return changeVoters(() -> replicaHost.removeMember(group, voter), "Removed", voter);
+      return changeVoters(status, voter);
     }
     return targetsHealthy ? replicaHost.transferLeadership(group, targets.getFirst()) : skipStep();
   }
 
-  private CompletableFuture<Void> changeVoters(
-      Supplier<CompletableFuture<Void>> change, String verb, NodeId voter) {
+  /** Removes {@code node} if it is a voter, and promotes it otherwise. */
+  private CompletableFuture<Void> changeVoters(ReplicaStatus status, NodeId node) {
     long elapsedNanos = clock.getMonotonicNanos() - lastVoterChangeNanos;
     if (group.kind() == GroupKind.GLOBAL_METADATA
         && elapsedNanos < GLOBAL_VOTER_CHANGE_INTERVAL.toNanos()) {
       return skipStep();
     }
-    return change
-        .get()
+    Set<NodeId> voters = new TreeSet<>(status.voters());
+    boolean isRemoval = voters.remove(node);
+    if (!isRemoval) {
+      voters.add(node);
+    }
+    CompletableFuture<?> permission =
+        group.kind() == GroupKind.SITE_METADATA
+            ? voterRegistry.recordVoters(voters.stream().map(NodeId::name).toList())
+            : skipStep();
+    return permission
+        .thenCompose(
+            _ ->
+                isRemoval
+                    ? replicaHost.removeMember(group, node)
+                    : replicaHost.promoteLearner(group, node))
         .thenRun(
             () -> {
               lastVoterChangeNanos = clock.getMonotonicNanos();
-              LOG.info("{} voter {} of {}", verb, voter, WireNames.describeGroup(group));
+              LOG.info(
+                  "{} voter {} of {}",
+                  isRemoval ? "Removed" : "Added",
+                  node,
+                  WireNames.describeGroup(group));
             });
   }
 

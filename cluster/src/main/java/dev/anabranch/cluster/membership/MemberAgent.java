@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.membership;
 
+import com.google.common.collect.Lists;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.ReplicaHost;
@@ -9,6 +10,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerAdmission;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.ApiException;
@@ -18,7 +20,6 @@ import dev.anabranch.protocol.membership.GroupReport;
 import dev.anabranch.protocol.membership.HeartbeatRequest;
 import dev.anabranch.protocol.membership.HeartbeatResponse;
 import dev.anabranch.protocol.membership.Member;
-import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.SiteState;
 import java.io.IOException;
 import java.time.Duration;
@@ -60,6 +61,8 @@ final class MemberAgent {
   private final SiteStateFile stateFile;
   private final GlobalFounding globalFounding;
   private final ControllerLink controllerLink;
+  private final LocalIdentity identity;
+  private final SiteFormation formation;
   private final NodeId localNode;
   private final NodeClock clock;
   private final PerformanceProbe probe;
@@ -103,6 +106,14 @@ final class MemberAgent {
     this.localNode = options.localNode();
     this.globalFounding = new GlobalFounding(runtime, transport, view, options.restore());
     this.controllerLink = new ControllerLink(runtime, transport, replicaHost, view);
+    this.identity =
+        new LocalIdentity(
+            runtime,
+            view,
+            replicaHost,
+            stateFile,
+            () -> router.isLeader(GroupId.SITE_METADATA),
+            hasLease);
     SiteState storedState = stateFile.readState();
     if (storedState != null) {
       if (!storedState.getFounding() && storedState.getFoundingId() == 0) {
@@ -110,12 +121,19 @@ final class MemberAgent {
             storedState.toBuilder().setFoundingId(SiteController.UPGRADED_FOUNDING_ID).build();
       }
       view.updateState(storedState);
-      updateFoundingFilter(storedState);
+      identity.adoptState(storedState);
       replicaHost
           .getFoundingFilter()
           .setConfirmed(storedState.getFoundingId() == 0 || storedState.getMembersCount() == 1);
       formed = true;
     }
+    this.formation =
+        new SiteFormation(
+            loop,
+            transport,
+            view,
+            formed,
+            state -> globalFounding.checkRestore(state, () -> formSite(state)));
     transport.register(
         MembershipMethods.DESCRIBE_SITE,
         (_, request) -> CompletableFuture.supplyAsync(() -> describeSite(request), loop));
@@ -137,22 +155,22 @@ final class MemberAgent {
       loop.schedule(
           FOUNDING_CONFIRMATION_TIMEOUT, () -> replicaHost.getFoundingFilter().setConfirmed(true));
       joinSite();
-      return;
     }
-    new SiteFormation(
-            loop,
-            transport,
-            view,
-            options.foundingDelay(),
-            state ->
-                globalFounding.checkRestore(
-                    state,
-                    () -> {
-                      adoptState(state);
-                      formed = true;
-                      joinSite();
-                    }))
-        .pollNodes();
+    formation.pollNodes();
+  }
+
+  private void formSite(SiteState state) {
+    adoptState(state);
+    formed = true;
+    joinSite();
+  }
+
+  SiteFormation getFormation() {
+    return formation;
+  }
+
+  PeerAdmission getPeerAdmission() {
+    return identity;
   }
 
   /** Returns whether the site is founded, knows this node, and its replicas here have caught up. */
@@ -177,11 +195,9 @@ final class MemberAgent {
    * partitions of that group serve. Any thread can call this.
    */
   boolean acceptsMetadataLeader(NodeId leader) {
-    SiteState state = view.getState();
     return !hasReachedController
         || hasHadLease
-        || state.getPastMetadataVotersList().contains(leader.name())
-        || state.getMetadata().getNodesList().contains(leader.name());
+        || view.getState().getMetadata().getNodesList().contains(leader.name());
   }
 
   GlobalFounding getGlobalFounding() {
@@ -291,6 +307,7 @@ final class MemberAgent {
   /** The future also completes normally if the heartbeat fails. */
   private CompletableFuture<Void> sendHeartbeat() {
     CompletableFuture<Void> finished = new CompletableFuture<>();
+    long sendNanos = clock.getMonotonicNanos();
     Futures.handleOutcome(
         router.callLeader(
             localNode.site(),
@@ -300,7 +317,8 @@ final class MemberAgent {
             HEARTBEAT_TIMEOUT),
         loop,
         (response, failure) -> {
-          if (failure == null) {
+          if (failure == null && !identity.isRemoved()) {
+            identity.recordAcceptance(sendNanos);
             controllerLink.recordResponse();
             applyResponse(response);
           } else {
@@ -316,8 +334,8 @@ final class MemberAgent {
         HeartbeatRequest.newBuilder()
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
-            .setFoundingId(view.getState().getFoundingId())
-            .addAllMetadataVoters(view.getState().getMetadataVotersList())
+            .setIdentity(identity.getLocalIdentity())
+            .addAllMemberNames(Lists.transform(view.getState().getMembersList(), Member::getName))
             .setAcceptsDataLoss(replicaHost.acceptsDataLoss() && !hasHadAllPartitions)
             .setWarmingUp(warmingUp)
             .setStopping(stopping);
@@ -363,8 +381,8 @@ final class MemberAgent {
     }
     if (response.getOutdatedLeader()) {
       String reason =
-          "the metadata leader of site %s runs on disk copies from before the site moved to the nodes %s; stop either the nodes on those copies or the later ones, and empty their data directories"
-              .formatted(localNode.site(), view.getState().getMetadataVotersList());
+          "the metadata leader of site %s runs on disk copies from before a change of its nodes; stop either the nodes on those copies or the later ones, and empty their data directories"
+              .formatted(localNode.site());
       runtime.halt(reason, new IllegalStateException(reason));
       return;
     }
@@ -413,17 +431,8 @@ final class MemberAgent {
       replicaHost.markUnreplicated();
     }
     view.updateState(state);
-    updateFoundingFilter(state);
+    identity.adoptState(state);
     stateFile.writeState(state);
-  }
-
-  private void updateFoundingFilter(SiteState state) {
-    replicaHost.getFoundingFilter().setFoundingId(state.getFoundingId());
-    Member member = SiteStates.findMember(state, localNode.name());
-    // The replicas of a removed node stay outdated, whichever state it receives.
-    if (member == null || member.getState() != MemberState.MEMBER_STATE_REMOVED) {
-      replicaHost.getFoundingFilter().setPastMetadataVoterCount(state.getPastMetadataVotersCount());
-    }
   }
 
   private List<NodeId> getPlacedNodes(GroupId group) {

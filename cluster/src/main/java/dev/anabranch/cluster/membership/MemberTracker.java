@@ -145,6 +145,11 @@ final class MemberTracker {
         .toList();
   }
 
+  /** Returns whether the node counts as live only because it was before this session. */
+  boolean awaitsFirstHeartbeat(String name) {
+    return findHeartbeat(name).filter(heartbeat -> !heartbeat.hasMember()).isPresent();
+  }
+
   /** Returns the last heartbeat of a live node. */
   Optional<HeartbeatRequest> findHeartbeat(String name) {
     return Optional.ofNullable(contactsByName.get(name))

@@ -5,6 +5,7 @@ import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.Disk;
@@ -15,6 +16,7 @@ import dev.anabranch.protocol.membership.SetMemberStateRequest;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
 import dev.anabranch.protocol.membership.TakeOverRequest;
+import dev.anabranch.protocol.node.InitSiteResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class Membership {
   private final GlobalScopeSurvey scopeSurvey;
   private Predicate<String> isRetiredSite = _ -> false;
   private BooleanSupplier hasLease = () -> true;
+  private VoterRegistry voterRegistry = _ -> CompletableFuture.completedFuture(true);
 
   /** Blocks while it reads the stored site state from {@code disk}. */
   public Membership(
@@ -61,6 +64,7 @@ public final class Membership {
             view,
             new SiteStateFile(runtime, disk),
             () -> hasLease.getAsBoolean());
+    transport.getNetwork().requireAdmission(agent.getPeerAdmission());
     router.setMetadataLeaderFilter(agent::acceptsMetadataLeader);
     electionWaits = new ElectionWaits(loop, transport, replicaHost, view);
     scopeSurvey =
@@ -111,7 +115,22 @@ public final class Membership {
     hasLease = leaseCheck;
   }
 
-  /** Starts the local replicas, and founds or joins the site in the background. */
+  /** Call it before {@link #start}. */
+  public void setVoterRegistry(VoterRegistry registry) {
+    voterRegistry = registry;
+  }
+
+  /** Founds the local site, unless it exists. Call it only on behalf of an operator. */
+  public CompletableFuture<InitSiteResponse> initSite() {
+    return Futures.callOnLoop(loop, agent.getFormation()::initSite);
+  }
+
+  /** Returns whether this node is empty, and has found no site to join. */
+  public boolean awaitsSite() {
+    return !agent.getFormation().isFinished();
+  }
+
+  /** Starts the local replicas, and joins the site in the background. */
   public void start() {
     replicaHost.start(router);
     loop.execute(agent::start);
@@ -226,7 +245,11 @@ public final class Membership {
             session ->
                 CompletableFuture.completedFuture(
                     new GroupReconciler(
-                        session.getGroupId(), replicaHost, clock, view.getLocalNode())));
+                        session.getGroupId(),
+                        replicaHost,
+                        clock,
+                        view.getLocalNode(),
+                        voterRegistry)));
     endpoint.register(MembershipMethods.getReconcileMethod(kind), GroupReconciler::reconcileGroup);
   }
 }

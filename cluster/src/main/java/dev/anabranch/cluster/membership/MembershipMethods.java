@@ -18,6 +18,7 @@ import dev.anabranch.protocol.membership.HeartbeatResponse;
 import dev.anabranch.protocol.membership.LeaderAnnouncement;
 import dev.anabranch.protocol.membership.ReconcileGroupRequest;
 import dev.anabranch.protocol.membership.SetMemberStateRequest;
+import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
 import dev.anabranch.protocol.membership.TakeOverRequest;
 
@@ -39,6 +40,8 @@ final class MembershipMethods {
       createMethod("FindLeader", FindLeaderRequest.parser(), FindLeaderResponse.parser());
   static final PeerMethod<DescribeSiteRequest, DescribeSiteResponse> DESCRIBE_SITE =
       createMethod("DescribeSite", DescribeSiteRequest.parser(), DescribeSiteResponse.parser());
+  static final PeerMethod<SiteState, Empty> FOUND_SITE =
+      createMethod("FoundSite", SiteState.parser(), Empty.parser());
   static final PeerMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
       createMethod("Heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
   static final PeerMethod<SetMemberStateRequest, SiteStatus> SET_MEMBER_STATE =

@@ -14,7 +14,6 @@ import java.util.List;
  * @param sites in the order of their indexes; the local site's members include the local node
  * @param replicaCount applies when the site is founded
  * @param deadNodeTimeout how long a node can be silent before its replicas are rebuilt elsewhere
- * @param foundingDelay how long an empty node waits for a contact from an existing site
  * @param restore the backup with which this node has started, or the default instance
  */
 public record MembershipOptions(
@@ -23,10 +22,7 @@ public record MembershipOptions(
     int partitionCount,
     int replicaCount,
     Duration deadNodeTimeout,
-    Duration foundingDelay,
     RestoreInfo restore) {
-  /** Covers the interval of announcements and the longest delay between two dials, twice. */
-  public static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 
   List<Member> getConfiguredMembers(String site) {
     return sites.stream()

@@ -19,6 +19,7 @@ import dev.anabranch.protocol.membership.SetMemberStateRequest;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
+import dev.anabranch.protocol.transport.NodeIdentity;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -124,14 +125,21 @@ final class SiteController implements GroupLeader {
   }
 
   CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
-    if (request.getFoundingId() != 0
+    NodeIdentity identity = request.getIdentity();
+    if (identity.getFoundingId() != 0
         && committedState.getFoundingId() != 0
-        && request.getFoundingId() != committedState.getFoundingId()) {
+        && identity.getFoundingId() != committedState.getFoundingId()) {
       return CompletableFuture.completedFuture(
           HeartbeatResponse.newBuilder().setOtherFounding(true).build());
     }
-    if (hasUnknownVoters(request)) {
-      return CompletableFuture.completedFuture(refuseLaterNode(request));
+    if (hasLaterState(request)) {
+      // A deposed leader also lacks the latest state.
+      return session.confirmLeadership().thenApply(_ -> refuseLaterNode(request));
+    }
+    String name = request.getMember().getName();
+    if (NodeGenerations.isRemoved(stagedState.getGenerationsMap(), name, identity)) {
+      // The handshake refuses the node only once the leader's own node has the new state.
+      throw new ApiException(Code.UNAVAILABLE, "the ID of node " + name + " has been removed");
     }
     tracker.recordHeartbeat(request);
     registerMember(request.getMember());
@@ -145,14 +153,14 @@ final class SiteController implements GroupLeader {
       }
     }
     if (!request.hasPerformance()) {
-      response.setPeerCallsPerSecond(tracker.getPeerCallsPerSecond(request.getMember().getName()));
+      response.setPeerCallsPerSecond(tracker.getPeerCallsPerSecond(name));
     }
 
     ReportedGroup globalGroup = tracker.findReport(GroupId.GLOBAL_METADATA);
     if (globalGroup != null) {
       response.addAllGlobalVoters(globalGroup.report().getVotersList());
     }
-    NodeId node = new NodeId(site, request.getMember().getName());
+    NodeId node = new NodeId(site, name);
     request.getHostedGroupsList().stream()
         .filter(
             routingKey ->
@@ -212,17 +220,15 @@ final class SiteController implements GroupLeader {
   }
 
   /**
-   * Returns whether most of the sender's metadata voters have never been voters here. This group
-   * then consists of former voters on disk copies, and the sender can have the site's current data.
+   * Returns whether the sender knows of a member or a removal that this group does not. The group
+   * then runs on disk copies, and the sender can have the site's current data.
    */
-  private boolean hasUnknownVoters(HeartbeatRequest request) {
-    long unknownCount =
-        request.getMetadataVotersList().stream()
-            .filter(name -> !stagedState.getPastMetadataVotersList().contains(name))
-            .count();
-    return request.getFoundingId() != 0
-        && request.getFoundingId() == stagedState.getFoundingId()
-        && 2 * unknownCount > request.getMetadataVotersCount();
+  private boolean hasLaterState(HeartbeatRequest request) {
+    return request.getIdentity().getFoundingId() != 0
+        && (!NodeGenerations.containsRemovals(
+                stagedState.getGenerationsMap(), request.getIdentity().getGenerationsMap())
+            || request.getMemberNamesList().stream()
+                .anyMatch(name -> SiteStates.findMember(stagedState, name) == null));
   }
 
   /**
@@ -234,22 +240,10 @@ final class SiteController implements GroupLeader {
       return HeartbeatResponse.newBuilder().setOutdatedLeader(true).build();
     }
     String reason =
-        "this data directory is an old copy: node %s shows that site %s has since moved to the nodes %s; start this node with an empty data directory"
-            .formatted(request.getMember().getName(), site, request.getMetadataVotersList());
+        "this data directory is an old copy: node %s shows that the nodes of site %s have changed since; start this node with an empty data directory"
+            .formatted(request.getMember().getName(), site);
     haltHandler.accept(reason, new IllegalStateException(reason));
     throw new ApiException(Code.UNAVAILABLE, reason);
-  }
-
-  private void recordMetadataVoters() {
-    List<String> names = view.getMetadataVoters().stream().map(NodeId::name).toList();
-    if (!names.equals(stagedState.getMetadataVotersList())) {
-      SiteState.Builder state =
-          stagedState.toBuilder().clearMetadataVoters().addAllMetadataVoters(names);
-      names.stream()
-          .filter(name -> !stagedState.getPastMetadataVotersList().contains(name))
-          .forEach(state::addPastMetadataVoters);
-      stageState(state.build());
-    }
   }
 
   private void checkReplaceable(String name, SiteState state) {
@@ -279,6 +273,7 @@ final class SiteController implements GroupLeader {
     view.setReportingNodes(tracker.listReportingNodes());
     if (!stagedState.getFounding()) {
       stagedState.getMembersList().forEach(this::updateMemberState);
+      stagedState.getMembersList().forEach(this::updateGeneration);
       updateSlowNodes();
     } else if (view.getSiteGroups().stream().allMatch(group -> tracker.findReport(group) != null)) {
       LOG.info("Site {} is founded", site);
@@ -288,9 +283,7 @@ final class SiteController implements GroupLeader {
     if (!stagedState.getFounding() && stagedState.getFoundingId() == 0) {
       stageState(stagedState.toBuilder().setFoundingId(UPGRADED_FOUNDING_ID).build());
     }
-    if (!stagedState.getFounding()) {
-      recordMetadataVoters();
-    }
+
     if (++tickCount % TICKS_PER_ANNOUNCEMENT == 0) {
       announceToSilentMembers();
     }
@@ -361,6 +354,26 @@ final class SiteController implements GroupLeader {
     }
   }
 
+  /** Removes the ID of an inactive node that has lost its replicas; see {@link LocalIdentity}. */
+  private void updateGeneration(Member member) {
+    String name = member.getName();
+    boolean isActive = member.getState() == MemberState.MEMBER_STATE_ACTIVE;
+    if (!NodeGenerations.isUsed(stagedState, name)) {
+      if (isActive || isPlaced(stagedState, name)) {
+        stageState(NodeGenerations.markUsed(stagedState, name));
+      }
+    } else if (!isActive
+        && hasLease.getAsBoolean()
+        && !tracker.awaitsFirstHeartbeat(name)
+        && !isPlaced(stagedState, name)
+        && hasLeftSiteGroups(new NodeId(site, name))) {
+      LOG.info("Node {} has no replica of the site, so its ID is removed", name);
+      long liveProcessId =
+          tracker.findHeartbeat(name).map(last -> last.getIdentity().getProcessId()).orElse(0L);
+      stageState(NodeGenerations.removeCurrentId(stagedState, name, liveProcessId));
+    }
+  }
+
   /** A group has no report just after its leader or the controller has changed. */
   private boolean canBeVoter(NodeId node, GroupId group) {
     ReportedGroup reported = tracker.findReport(group);
@@ -373,8 +386,11 @@ final class SiteController implements GroupLeader {
   }
 
   private boolean hasLeftAllGroups(NodeId node) {
-    return hasLeftGroup(node, GroupId.GLOBAL_METADATA)
-        && view.getSiteGroups().stream().allMatch(group -> hasLeftGroup(node, group));
+    return hasLeftGroup(node, GroupId.GLOBAL_METADATA) && hasLeftSiteGroups(node);
+  }
+
+  private boolean hasLeftSiteGroups(NodeId node) {
+    return view.getSiteGroups().stream().allMatch(group -> hasLeftGroup(node, group));
   }
 
   private boolean hasLeftGroup(NodeId node, GroupId group) {

@@ -17,10 +17,12 @@ final class SiteStateFile {
   private static final int FORMAT_VERSION = 1;
 
   private final ValueFile file;
+  private final ValueFile removalMarker;
   private final Executor writer;
 
   SiteStateFile(NodeRuntime runtime, Disk disk) {
     this.file = openFile(disk);
+    this.removalMarker = new ValueFile(disk, "membership/served-after-removal", FORMAT_VERSION);
     this.writer = runtime.createSerialExecutor("membership-writer");
   }
 
@@ -45,6 +47,31 @@ final class SiteStateFile {
       LOG.warn("The stored site state is corrupt, and will be fetched from the site", e);
       return null;
     }
+  }
+
+  /** Blocks. See {@link #markServedAfterRemoval}. */
+  boolean hasServedAfterRemoval() throws IOException {
+    try {
+      return removalMarker.readValue() != null;
+    } catch (StorageCorruptionException _) {
+      return true;
+    }
+  }
+
+  /**
+   * Records that the replicas can have writes that the site lacks, so that no later process deletes
+   * them. Then it runs {@code callback}.
+   */
+  void markServedAfterRemoval(Runnable callback) {
+    writer.execute(
+        () -> {
+          try {
+            removalMarker.writeValue(new byte[0]);
+          } catch (IOException e) {
+            LOG.warn("Cannot record that this node has served with a removed ID", e);
+          }
+          callback.run();
+        });
   }
 
   /** Writes in the background. */

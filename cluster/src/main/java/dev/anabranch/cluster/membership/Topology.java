@@ -39,8 +39,6 @@ public interface Topology {
    */
   List<NodeId> getReportingNodes();
 
-  boolean isFoundedFromBackup();
-
   /** Returns when the backup that the site was founded from was created, or zero. */
   long getBackupMillis();
 

@@ -31,6 +31,9 @@ public interface PeerNetwork extends AutoCloseable {
   /** Refuses peers that do not support the version that {@code formatVersion} returns. */
   default void requireFormatVersion(IntSupplier formatVersion) {}
 
+  /** Refuses the nodes of the local site that {@code admission} does not admit. */
+  default void requireAdmission(PeerAdmission admission) {}
+
   @Override
   void close();
 

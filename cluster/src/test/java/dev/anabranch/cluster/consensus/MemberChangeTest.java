@@ -164,19 +164,6 @@ class MemberChangeTest {
     cluster.verifyConvergence();
   }
 
-  /** Only the former members have had a heartbeat since the site gained a metadata voter. */
-  @Test
-  void formerMembersObeyTheRemovalNoticesOfNodesWithAnOutdatedSiteState() {
-    startFormerMembersOnCopies();
-    for (NodeId node : NODES.subList(0, 3)) {
-      cluster.getHost(node).getFoundingFilter().setPastMetadataVoterCount(1);
-    }
-    cluster.getMachine(NODES.get(0)).resumeProcess();
-
-    verifyFormerMembersElectNoLeader();
-    cluster.verifyConvergence();
-  }
-
   @Test
   @ExpectedToFail(
       value = "Former members on disk copies that reach no current member form a second group",

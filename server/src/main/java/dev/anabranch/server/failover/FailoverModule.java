@@ -1,10 +1,12 @@
 package dev.anabranch.server.failover;
 
+import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.lease.VoterChange;
 import dev.anabranch.server.config.NodeConfig.InitialNamespace;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
@@ -19,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Builds a node's directory, lease and failover services. Create it before the node starts. */
 public final class FailoverModule {
+  private static final Duration VOTER_CHANGE_TIMEOUT = Duration.ofSeconds(4);
+
   private final FailoverContext context;
   private final LeaseAuthority authority;
   private final BackupDirectoryFile backupFile;
@@ -90,6 +94,18 @@ public final class FailoverModule {
   /** Returns whether this node has its site's lease. A deployment of one site needs none. */
   public boolean hasLease() {
     return !context.isMultiSite() || authority.getRemainingLeaseNanos() > 0;
+  }
+
+  /** See {@link LeaseHolder#permitVoterChange}. */
+  public CompletableFuture<?> permitVoterChange(List<String> names) {
+    return context
+        .router()
+        .callLeader(
+            context.getLocalSite(),
+            GroupId.SITE_METADATA,
+            LeaseProtocol.PERMIT_VOTER_CHANGE,
+            VoterChange.newBuilder().addAllNames(names).build(),
+            VOTER_CHANGE_TIMEOUT);
   }
 
   public NamespaceAuthority getAuthority() {

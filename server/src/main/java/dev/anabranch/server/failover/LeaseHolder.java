@@ -3,6 +3,7 @@ package dev.anabranch.server.failover;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.Empty;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.ClockReading;
@@ -18,7 +19,6 @@ import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.lease.SiteIdentity;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.MetadataVoters;
-import dev.anabranch.protocol.namespace.RecordVotersCommand;
 import dev.anabranch.protocol.namespace.RegisterSiteCommand;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
@@ -47,6 +47,9 @@ final class LeaseHolder {
   private static final Duration DECLARATION_REPORT_LIFETIME = Duration.ofMinutes(1);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final int REFUSALS_PER_WARNING = 60;
+
+  /** A recorded change of voters that has not happened after this many renewals is withdrawn. */
+  private static final int VOTER_CHANGE_RENEWAL_COUNT = 20;
 
   private final FailoverContext context;
   private final NodeClock clock;
@@ -105,7 +108,7 @@ final class LeaseHolder {
       stageNewIncarnation();
     } else if (hasRenewed) {
       // Only successful rounds count, so that a restored site cannot catch up while isolated.
-      stageIdentity(identity.toBuilder().setRenewalCount(identity.getRenewalCount() + 1).build());
+      stageNextRenewal();
     }
     renewedSinceLastRound = false;
     SiteIdentity confirmedIdentity = identity;
@@ -116,7 +119,7 @@ final class LeaseHolder {
           if (!isRegistered) {
             registerIncarnation(confirmedIdentity);
           } else if (hasRenewed) {
-            recordChangedVoters(confirmedIdentity);
+            correctRecordedVoters();
           }
           if (context.isMultiSite()) {
             requestGrants(confirmedIdentity);
@@ -223,32 +226,71 @@ final class LeaseHolder {
     return context.cache().getSnapshot().getSite(context.getLocalSite());
   }
 
-  private MetadataVoters describeVoters(SiteIdentity requester) {
+  private List<String> listVoterNames() {
+    return context.topology().getMetadataVoters().stream().map(NodeId::name).toList();
+  }
+
+  /**
+   * Succeeds once the site metadata group may change its voters to {@code names}; see {@link
+   * MetadataVoterRecords}. A site that has declared the others lost decides alone.
+   */
+  CompletableFuture<Empty> permitVoterChange(List<String> names) {
+    if (!context.isMultiSite() || context.cache().hasPendingDeclaration()) {
+      return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+    if (getStatus().getRemainingMillis() == 0 || !isRegistered(identity)) {
+      throw new ApiException(
+          Code.UNAVAILABLE, "A change of metadata voters needs the site's lease.");
+    }
+    return areVotersRecorded(names)
+        ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
+        : recordVoters(names);
+  }
+
+  private boolean areVotersRecorded(List<String> names) {
+    return isRegistered(identity)
+        && getSiteRecord().getMetadataVoters().getNamesList().equals(names);
+  }
+
+  /** The site first commits a new renewal count, which every earlier copy of its disks lacks. */
+  private CompletableFuture<Empty> recordVoters(List<String> names) {
+    stageNextRenewal();
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+    command
+        .getRecordVotersBuilder()
+        .setSite(context.getLocalSite())
+        .setIncarnation(identity.getIncarnation())
+        .setMetadataVoters(describeVoters(names, identity));
+    return session
+        .confirmLeadership()
+        .thenCompose(_ -> context.directoryClient().sendCommand(command, CALL_TIMEOUT))
+        .thenApply(
+            _ -> {
+              if (!areVotersRecorded(names)) {
+                throw new ApiException(
+                    Code.UNAVAILABLE, "The directory has not recorded the voters " + names + ".");
+              }
+              return Empty.getDefaultInstance();
+            });
+  }
+
+  private static MetadataVoters describeVoters(List<String> names, SiteIdentity requester) {
     return MetadataVoters.newBuilder()
-        .addAllNames(Lists.transform(context.topology().getMetadataVoters(), NodeId::name))
+        .addAllNames(names)
         .setRenewalCount(requester.getRenewalCount())
         .build();
   }
 
-  private void recordChangedVoters(SiteIdentity requester) {
-    MetadataVoters voters = describeVoters(requester);
-    if (isRecordingVoters
-        || voters.getNamesList().equals(getSiteRecord().getMetadataVoters().getNamesList())) {
-      return;
+  /** Covers the changes under a declaration, and a recorded change that has failed. */
+  private void correctRecordedVoters() {
+    List<String> names = listVoterNames();
+    long recordAge =
+        identity.getRenewalCount() - getSiteRecord().getMetadataVoters().getRenewalCount();
+    if (!isRecordingVoters && recordAge > VOTER_CHANGE_RENEWAL_COUNT && !areVotersRecorded(names)) {
+      isRecordingVoters = true;
+      Futures.handleOutcome(
+          recordVoters(names), session.getLoop(), (_, _) -> isRecordingVoters = false);
     }
-    isRecordingVoters = true;
-    DirectoryCommand.Builder command =
-        DirectoryCommand.newBuilder()
-            .setRecordVoters(
-                RecordVotersCommand.newBuilder()
-                    .setSite(context.getLocalSite())
-                    .setIncarnation(requester.getIncarnation())
-                    .setMetadataVoters(voters));
-    Futures.handleOnLoop(
-        session.getLoop(),
-        context.directoryClient().sendCommand(command, CALL_TIMEOUT),
-        _ -> isRecordingVoters = false,
-        _ -> isRecordingVoters = false);
   }
 
   private void registerIncarnation(SiteIdentity requester) {
@@ -273,13 +315,13 @@ final class LeaseHolder {
               .setSite(context.getLocalSite())
               .setIncarnation(requester.getIncarnation())
               .setHadLease(requester.getRenewalCount() > 0)
-              .setMetadataVoters(describeVoters(requester))
+              .setMetadataVoters(describeVoters(listVoterNames(), requester))
               .addAllLiveNodeNames(Lists.transform(liveNodes, NodeId::name))
-              .setFromBackup(isFirstRegistration && context.topology().isFoundedFromBackup())
+              .setFoundedByOperator(isFirstRegistration)
               .addAllNodeNames(
                   Lists.transform(
                       context.topology().getNodes(context.getLocalSite()), NodeId::name)));
-      if (command.getRegisterSite().getFromBackup()) {
+      if (isFirstRegistration) {
         command
             .getRegisterSiteBuilder()
             .setBackupMillis(context.topology().getBackupMillis())
@@ -299,6 +341,10 @@ final class LeaseHolder {
         && refusalCount++ % REFUSALS_PER_WARNING == 0) {
       LOGGER.warn("This site serves nothing until it is registered. {}", failure.getMessage());
     }
+  }
+
+  private void stageNextRenewal() {
+    stageIdentity(identity.toBuilder().setRenewalCount(identity.getRenewalCount() + 1).build());
   }
 
   private void stageNewIncarnation() {

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.lease.GrantResponse;
 import dev.anabranch.protocol.lease.LeasePoll;
 import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.lease.LeaseUpdate;
+import dev.anabranch.protocol.lease.VoterChange;
 import dev.anabranch.protocol.lease.VoterReport;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import java.time.Duration;
@@ -54,6 +55,10 @@ final class LeaseProtocol {
           "lease.poll", TrafficClass.CONTROL, LeasePoll.parser(), LeaseUpdate.parser());
   static final PeerMethod<Empty, LeaseStatus> GET_STATUS =
       new PeerMethod<>("lease.status", TrafficClass.CONTROL, Empty.parser(), LeaseStatus.parser());
+
+  static final PeerMethod<VoterChange, Empty> PERMIT_VOTER_CHANGE =
+      new PeerMethod<>(
+          "lease.permit-voter-change", TrafficClass.CONTROL, VoterChange.parser(), Empty.parser());
 
   static final PeerMethod<DeclareSitesLostRequest, DeclareSitesLostResponse> DECLARE_SITES_LOST =
       new PeerMethod<>(

@@ -67,7 +67,7 @@ final class SiteEditor {
             command,
             deploymentSites.stream().filter(monitor::hasLease).toList(),
             clock.getWallClockMillis());
-    change.putSite(MetadataVoterRecords.addVoters(change, successor, command));
+    change.putSite(successor.toBuilder().setMetadataVoters(command.getMetadataVoters()).build());
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (namespace.getRetiredSitesList().contains(site)) {
         change.putNamespace(setRetired(namespace, site, false));

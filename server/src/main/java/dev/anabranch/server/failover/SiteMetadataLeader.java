@@ -61,6 +61,9 @@ final class SiteMetadataLeader implements GroupLeader {
         LeaseProtocol.DECLARE_SITES_LOST,
         (leader, request) -> leader.declarations.declareSitesLost(request));
     endpoint.register(
+        LeaseProtocol.PERMIT_VOTER_CHANGE,
+        (leader, change) -> leader.leaseHolder.permitVoterChange(change.getNamesList()));
+    endpoint.register(
         LeaseProtocol.GET_STATUS,
         (leader, _) -> CompletableFuture.completedFuture(leader.leaseHolder.getStatus()));
   }

@@ -46,7 +46,6 @@ import dev.anabranch.server.visibility.ChainLister;
 import dev.anabranch.server.visibility.PinnedRunFinder;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -158,6 +157,7 @@ public final class Node implements AutoCloseable {
 
   private void wireAdmin(NodeRuntime runtime, NodeConfig config) {
     membership.setLeaseCheck(failover::hasLease);
+    membership.setVoterRegistry(failover::permitVoterChange);
     membership.setRetirementCheck(
         site -> failover.getDirectory().getSnapshot().getSite(site).getRetired());
     new AdminModule(runtime, membership, failover, config.deployment()).registerCalls(api);
@@ -298,8 +298,6 @@ public final class Node implements AutoCloseable {
         config.partitions(),
         config.replicas(),
         config.membership().deadNodeTimeout(),
-        // No other node can know an ephemeral port.
-        config.listen().peer().port() == 0 ? Duration.ZERO : MembershipOptions.FOUNDING_DELAY,
         backup == null ? RestoreInfo.getDefaultInstance() : backup.describeRestore());
   }
 }

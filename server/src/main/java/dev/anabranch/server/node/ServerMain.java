@@ -48,11 +48,11 @@ public final class ServerMain {
 
   /** Does not return. SIGTERM and SIGINT stop the server after a handover, with exit code 0. */
   public static void runServer(
-      NodeConfig config, ServerOptions options, Consumer<ServerProcess> readinessListener)
+      NodeConfig config, ServerOptions options, Consumer<ServerProcess> startListener)
       throws IOException {
     ProcessLogging.configureLogging(config);
     HeapRequirement.checkHeap(config, Runtime.getRuntime().maxMemory());
-    new ServerSupervisor(config, options).runServers(readinessListener);
+    new ServerSupervisor(config, options).runServers(startListener);
   }
 
   private static @Nullable Path removePathOption(List<String> arguments, String name) {

@@ -14,6 +14,7 @@ import dev.anabranch.cluster.transport.tcp.TcpPeerNetwork;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.backup.BackupServiceGrpc;
+import dev.anabranch.protocol.node.InitSiteResponse;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.server.backup.BackupFiles;
 import dev.anabranch.server.backup.RestoreSource;
@@ -167,6 +168,11 @@ public final class ServerProcess implements Closeable {
     NodeSecurity.loadSecurity(config, options.insecure()).close();
     DataDirectory.checkIdentity(config);
     createConsensusOptions(config, options);
+  }
+
+  /** Acts as {@code anabranch site init} at this node. */
+  public CompletableFuture<InitSiteResponse> initSite() {
+    return node.getMembership().initSite();
   }
 
   /** Completes when the node first becomes ready. */

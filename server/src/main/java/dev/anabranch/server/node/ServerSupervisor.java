@@ -53,12 +53,12 @@ final class ServerSupervisor {
   }
 
   /** Does not return. Throws if the node cannot start. */
-  void runServers(Consumer<ServerProcess> readinessListener) throws IOException {
+  void runServers(Consumer<ServerProcess> startListener) throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopServer, "shutdown"));
     // A later start repairs the corruption that ended the previous one, which is already counted.
     for (boolean isFirstStart = true; ; isFirstStart = false) {
       try {
-        runUntilCorruption(readinessListener, isFirstStart);
+        runUntilCorruption(startListener, isFirstStart);
       } catch (StorageCorruptionException corruption) {
         LOG.error("The store is corrupt", corruption);
       }
@@ -73,7 +73,7 @@ final class ServerSupervisor {
     Runtime.getRuntime().halt(HALT_EXIT_CODE);
   }
 
-  private void runUntilCorruption(Consumer<ServerProcess> readinessListener, boolean isFirstStart)
+  private void runUntilCorruption(Consumer<ServerProcess> startListener, boolean isFirstStart)
       throws IOException {
     CompletableFuture<Void> corruption = new CompletableFuture<>();
     BiConsumer<String, Throwable> haltHandler =
@@ -98,6 +98,7 @@ final class ServerSupervisor {
       countRepair();
     }
     runningServer = server;
+    startListener.accept(server);
     CompletableFuture.anyOf(server.getReadiness(), corruption).join();
     if (!corruption.isDone()) {
       if (options.backupDirectory() != null) {
@@ -105,7 +106,6 @@ final class ServerSupervisor {
       }
       // The backup can be deleted now, and a repair takes its data from peers.
       options = options.withoutRecoveryOptions();
-      readinessListener.accept(server);
     }
     corruption.join();
     runningServer = null;

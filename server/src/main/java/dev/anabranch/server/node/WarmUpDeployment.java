@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.storage.BufferedStore;
 import dev.anabranch.cluster.storage.FileDisk;
@@ -113,10 +114,12 @@ final class WarmUpDeployment implements Closeable {
   void startNodes(Path directory) throws IOException {
     resources.register(() -> deleteFiles(directory));
     for (NodeConfig.Site site : SITES) {
+      List<Node> nodes = new ArrayList<>();
       for (NodeConfig.SiteNode node : site.nodes()) {
         Path nodeDirectory = Files.createDirectories(directory.resolve(node.name()));
-        startNode(createConfig(new NodeId(site.name(), node.name()), nodeDirectory));
+        nodes.add(startNode(createConfig(new NodeId(site.name(), node.name()), nodeDirectory)));
       }
+      Futures.logUnexpectedFailure(nodes.getFirst().getMembership().initSite());
     }
   }
 
@@ -150,7 +153,7 @@ final class WarmUpDeployment implements Closeable {
     }
   }
 
-  private void startNode(NodeConfig config) throws IOException {
+  private Node startNode(NodeConfig config) throws IOException {
     MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     BufferedStore store = ServerProcess.openStore(config, registry, resources);
     Closer nodeFiles = resources.register(Closer.create());
@@ -178,6 +181,7 @@ final class WarmUpDeployment implements Closeable {
     if (config.site().equals(SITES.getFirst().name())) {
       startListener(node, runtime);
     }
+    return node;
   }
 
   private void startListener(Node node, ThreadedRuntime runtime) throws IOException {

@@ -157,12 +157,30 @@ public final class LocalCluster implements SiteControl, AutoCloseable {
     }
   }
 
-  /** Returns when the health service of each node of {@code target} reports that it serves. */
+  /** Founds {@code target} if it is a whole site whose running nodes are all empty. */
+  public void initSite(String target) throws IOException {
+    initSites(directory.readState().resolveTarget(target));
+  }
+
+  private void initSites(List<LocalNode> nodes) throws IOException {
+    ClusterState state = directory.readState();
+    for (String site : state.getSites()) {
+      if (nodes.containsAll(state.getNodesOfSite(site))) {
+        SiteInitializer.initSite(directory, state.getNodesOfSite(site), READY_TIMEOUT);
+      }
+    }
+  }
+
+  /**
+   * Calls {@link #initSite}, and returns when the health service of each node of {@code target}
+   * reports that it serves.
+   */
   public void waitUntilReady(String target) throws IOException {
     waitUntilReady(directory.readState().resolveTarget(target));
   }
 
   private void waitUntilReady(List<LocalNode> nodes) throws IOException {
+    initSites(nodes);
     for (LocalNode node : nodes) {
       ManagedProcess process = directory.getNodeProcess(node);
       try (HealthProbe probe = new HealthProbe(Ports.formatAddress(node.clientPort()))) {

@@ -78,6 +78,7 @@ final class CurrentDiskReturnTest {
       founder.getMachine().getDisk().wipe();
       backup.startNode(founder, OPTIONS, /* areAllSitesLost= */ false);
     }
+    east.initSite();
     scenario.runFor(SETTLING_TIME);
     assertThat(getRemainingLeaseMillis(founders.getFirst())).isPositive();
 

@@ -6,13 +6,13 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.tools.simulation.environment.SimulationFailure;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Other nodes have replaced east's founders. The founders return, and reach the other sites but not
@@ -62,6 +61,7 @@ final class DuplicateSiteTest {
 
     NetworkFault cut = cutOffFounders();
     startFounders(hasEmptyDisks ? List.of() : images);
+    east.initSite();
     scenario.waitUntil("the founders have formed a site", founders.getFirst()::isReady);
 
     for (int step = 0; step < 100; step++) {
@@ -100,7 +100,11 @@ final class DuplicateSiteTest {
     scenario.runFor(Duration.ofSeconds(10));
     startFounders(hasEmptyDisks ? List.of() : images);
 
-    verifyFoundersServeNothing();
+    if (hasEmptyDisks) {
+      verifyFoundersAwaitSite();
+    } else {
+      verifyFoundersServeNothing();
+    }
     currentClient.signalWorkflow("shipment", "released");
     cut.heal();
     scenario.runFor(SETTLING_TIME);
@@ -164,9 +168,6 @@ final class DuplicateSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A dead node becomes active again, and its partition contradicts a current replica",
-      withExceptions = SimulationFailure.class)
   void currentNodesKeepTheirDataWhenDeadNodesOnCopiesFindTheirLeader() {
     createLocalNamespace();
     List<SimulatedNode> currentNodes = addNodes();
@@ -225,6 +226,7 @@ final class DuplicateSiteTest {
       founder.getMachine().getDisk().wipe();
       backup.startNode(founder, OPTIONS, /* areAllSitesLost= */ false);
     }
+    east.initSite();
 
     waitUntilFoundersServe();
   }
@@ -241,6 +243,7 @@ final class DuplicateSiteTest {
       founder.getMachine().getDisk().wipe();
       backup.startNode(founder, OPTIONS, /* areAllSitesLost= */ false);
     }
+    east.initSite();
     scenario.runFor(SETTLING_TIME);
 
     east.killNodes();
@@ -251,12 +254,84 @@ final class DuplicateSiteTest {
   }
 
   @Test
-  void formerNodesReplaceALostSiteOnceItIsRetired() {
+  void formerNodesReplaceALostSiteAfterSiteInit() {
     createLocalNamespace();
     replaceFounders();
     east.killNodes();
     scenario.runFor(SETTLING_TIME);
     startFounders(List.of());
+    verifyFoundersAwaitSite();
+
+    scenario.expectLossOfConfirmedHistory();
+    east.initSite();
+
+    waitUntilFoundersServe();
+  }
+
+  @Test
+  void isolatedSiteKeepsItsMetadataVotersUntilTheGlobalGroupRecordsTheChange() {
+    List<NodeId> expectedVoters = listMetadataVoters(founders.getLast());
+    NetworkFault isolation = east.isolate();
+    SimulatedNode replacement = east.addNode();
+    scenario.waitUntil("the replacement is ready", replacement::isReady);
+
+    removeNode(founders.getFirst());
+
+    assertThat(listMetadataVoters(founders.getLast())).isEqualTo(expectedVoters);
+    isolation.heal();
+    scenario.runFor(SETTLING_TIME);
+    assertThat(listMetadataVoters(founders.getLast())).hasSize(3).contains(replacement.getNodeId());
+  }
+
+  @Test
+  void siteThatHasDeclaredTheOthersLostReplacesAMetadataVoter() {
+    scenario.getSites().subList(1, 3).forEach(SimulatedSite::killNodes);
+    scenario.runFor(Duration.ofSeconds(10));
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getDeclareSitesLostMethod(),
+            DeclareSitesLostRequest.newBuilder()
+                .addLostSites("central")
+                .addLostSites("west")
+                .setConfirmed(true)
+                .build());
+    SimulatedNode replacement = east.addNode();
+    scenario.waitUntil("the replacement is ready", replacement::isReady);
+
+    removeNode(founders.getFirst());
+
+    assertThat(listMetadataVoters(founders.getLast())).hasSize(3).contains(replacement.getNodeId());
+  }
+
+  /** The last founder is still a member, so its ID is valid. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void currentNodesKeepTheirDataBesideCopiesThatIncludeACurrentVoter(boolean areListed) {
+    createLocalNamespace();
+    List<VirtualDisk.Image> earlierImages = east.copyDisks();
+    List<SimulatedNode> currentNodes = addNodes();
+    List<VirtualDisk.Image> images = areListed ? east.copyDisks() : earlierImages;
+    founders.subList(0, 2).forEach(this::removeNode);
+    runFoundersAlone(currentNodes, images, /* restartCount= */ 10);
+
+    east.expectSecondFounding();
+    currentNodes.forEach(SimulatedNode::start);
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(founders).noneMatch(founder -> founder.getMachine().isRunning());
+    founders.forEach(SimulatedNode::start);
+    verifyDataAfterStart(currentNodes);
+    assertThat(founders).allMatch(SimulatedNode::isReady);
+  }
+
+  @Test
+  void formerNodesOnCopiesReplaceALostSiteOnceItIsRetired() {
+    createLocalNamespace();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    replaceFounders();
+    east.killNodes();
+    scenario.runFor(SETTLING_TIME);
+    startFounders(images);
     verifyFoundersServeNothing();
 
     scenario.expectLossOfConfirmedHistory();
@@ -372,13 +447,23 @@ final class DuplicateSiteTest {
         founder.getMachine().expectHalts(_ -> true);
       } else {
         founder.getMachine().getDisk().restoreImage(images.get(index));
+        founder.getMachine().expectHalts(cause -> String.valueOf(cause).contains("is an old copy"));
       }
       founder.start();
     }
   }
 
+  private static List<NodeId> listMetadataVoters(SimulatedNode node) {
+    return node.findNode().getMembership().getTopology().getMetadataVoters();
+  }
+
+  private void verifyFoundersAwaitSite() {
+    verifyStartsFail();
+    assertThat(founders).allMatch(SimulatedNode::awaitsSite);
+  }
+
   /** Sends a start to a founder every 50 ms. */
-  private void verifyFoundersServeNothing() {
+  private void verifyStartsFail() {
     ApiChannel channel = createClient(founders.getFirst(), LOCAL_NAMESPACE).getChannel();
     var request =
         scenario
@@ -395,6 +480,10 @@ final class DuplicateSiteTest {
       scenario.runFor(Duration.ofMillis(50));
     }
     assertThat(starts).noneMatch(start -> start.state() == Future.State.SUCCESS);
+  }
+
+  private void verifyFoundersServeNothing() {
+    verifyStartsFail();
     assertThat(founders).allMatch(SimulatedNode::isReady);
     var duplicate = createClient(founders.getFirst(), Scenario.NAMESPACE).describeNamespace();
     assertThat(duplicate.getLease().getRemainingMillis()).isZero();

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founders of a site return after other nodes have replaced all of them. */
 final class ReturningNodeTest {
@@ -91,9 +90,6 @@ final class ReturningNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Empty founders that reach no live node of their site found a second site",
-      withExceptions = AssertionError.class)
   void isolatedEmptyFoundersFoundNoSecondSite() {
     replaceFounders(node -> node.getMachine().killProcess());
     cutOffFounders();
@@ -105,7 +101,7 @@ final class ReturningNodeTest {
     assertThat(founders).noneMatch(SimulatedNode::isReady);
   }
 
-  /** Only the absence of a contact tells a first start from this one. */
+  /** An operator runs {@code site init} by mistake. */
   @Test
   void nodesOfASecondFoundingHaltWhenTheyReachTheSite() {
     replaceFounders(node -> node.getMachine().killProcess());
@@ -113,6 +109,7 @@ final class ReturningNodeTest {
     east.expectSecondFounding();
     founders.forEach(ReturningNodeTest::startWithEmptyDisk);
     founders.forEach(node -> node.getMachine().expectHalts(_ -> true));
+    east.initSite();
     scenario.waitUntil("the second founding", founders.getFirst()::isReady);
     scenario.runFor(Duration.ofSeconds(2));
 
@@ -179,7 +176,7 @@ final class ReturningNodeTest {
 
   /** The founders have formed a second group, because the current nodes were down. */
   @Test
-  void currentNodesHaltWithTheirDataWhenTheyReachFoundersOnDiskCopies() {
+  void foundersOnDiskCopiesHaltWithTheirDataWhenTheCurrentNodesReachThem() {
     List<VirtualDisk.Image> images = east.copyDisks();
     replaceFounders(node -> node.getMachine().killProcess());
     runWorkflow("after-copy");
@@ -194,24 +191,39 @@ final class ReturningNodeTest {
     }
     scenario.waitUntil("the founders are ready", founders.getFirst()::isReady);
 
-    for (SimulatedNode node : currentNodes) {
-      node.getMachine().expectHalts(_ -> true);
-      node.start();
-      scenario.runFor(Duration.ofSeconds(10));
-    }
+    runWorkflow("on-copies");
+    founders.forEach(node -> node.getMachine().expectHalts(_ -> true));
 
-    assertThat(currentNodes)
+    startOtherNodes(currentNodes);
+    // A restart must not delete the writes of the second group either.
+    founders.getFirst().start();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(founders)
         .allSatisfy(
             node ->
                 assertThat(node.getMachine().getHaltCauses())
-                    .first()
+                    .last()
                     .asString()
-                    .contains("runs on disk copies"));
-    founders.forEach(node -> node.getMachine().killProcess());
+                    .contains("both sets of nodes"))
+        .noneMatch(node -> node.getMachine().isRunning());
+    assertThat(listWorkflowIds()).containsExactly("after-copy");
+    east.killNodes();
+    startOtherNodes(founders);
+    assertThat(listWorkflowIds()).containsExactly("on-copies");
+  }
+
+  private void startOtherNodes(List<SimulatedNode> nodes) {
     east.expectSecondFounding();
     scenario.expectLossOfGlobalLog();
-    currentNodes.forEach(SimulatedNode::start);
-    assertThat(east.getClient().listRuns()).hasSize(1);
+    nodes.forEach(SimulatedNode::start);
+    scenario.runFor(Duration.ofSeconds(10));
+  }
+
+  private List<String> listWorkflowIds() {
+    return east.getClient().listRuns().stream()
+        .map(run -> run.getExecution().getWorkflowId())
+        .toList();
   }
 
   private static void startWithEmptyDisk(SimulatedNode node) {

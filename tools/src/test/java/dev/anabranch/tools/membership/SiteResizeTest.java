@@ -203,7 +203,7 @@ final class SiteResizeTest {
   }
 
   @Test
-  void aDrainAtAnIsolatedSiteDoesNotEndWhileTheNodeIsAGlobalVoter() {
+  void aDrainAtAnIsolatedSiteMovesAllButTheTwoMetadataGroups() {
     startWorkload(ScenarioOptions.DEFAULT);
     east.addNode();
     waitUntilSettled(status -> status.getNodesCount() == 4);
@@ -215,8 +215,8 @@ final class SiteResizeTest {
     SiteStatus isolated =
         east.getClient()
             .call(NodeServiceGrpc.getListNodesMethod(), ListNodesRequest.getDefaultInstance());
-    assertThat(isolated.getMovingGroupCount()).isOne();
-    assertThat(isolated.getNodes(0).getReplicaCount()).isOne();
+    assertThat(isolated.getMovingGroupCount()).isEqualTo(2);
+    assertThat(isolated.getNodes(0).getReplicaCount()).isEqualTo(2);
     isolation.heal();
     waitUntilSettled(status -> status.getNodes(0).getReplicaCount() == 0);
     assertThat(listEastVoters(east.getNodes().getLast())).doesNotContain("east-1");

@@ -54,7 +54,7 @@ final class SecureSite implements Closeable {
     server =
         ServerProcess.start(
             createConfig(), new ServerOptions(false, false, null, false, getConfigFile()));
-    server.getReadiness().orTimeout(2, TimeUnit.MINUTES).join();
+    server.initSite().thenCompose(_ -> server.getReadiness()).orTimeout(2, TimeUnit.MINUTES).join();
   }
 
   static ECKey createSigningKey() throws JOSEException {

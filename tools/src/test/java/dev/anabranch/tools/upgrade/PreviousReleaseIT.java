@@ -146,6 +146,7 @@ class PreviousReleaseIT {
               .setValue("resources.log-segment-size", "1MiB")
               .build();
       servers.add(ServerProcess.start(config, optionsOfSite.apply(site)));
+      servers.getLast().initSite().join();
       clients.put(
           site,
           new SiteClient(

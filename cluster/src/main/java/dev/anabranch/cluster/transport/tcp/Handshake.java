@@ -2,9 +2,11 @@ package dev.anabranch.cluster.transport.tcp;
 
 import com.google.common.base.Ascii;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerAdmission;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transport.FormatRange;
+import dev.anabranch.protocol.transport.NodeIdentity;
 import dev.anabranch.protocol.transport.PeerHello;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -21,7 +23,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /** Encodes and checks the preamble and the hello of a connection. */
 final class Handshake {
   static final int PREAMBLE_BYTES = 8;
-  static final int MAX_HELLO_BYTES = 4096;
+  static final int MAX_HELLO_BYTES = 256 << 10;
   static final int MAX_STRIPES = 64;
 
   private static final int MAGIC = 0x414e4252; // "ANBR"
@@ -33,6 +35,7 @@ final class Handshake {
   private static final List<TrafficClass> TRAFFIC_CLASSES = List.of(TrafficClass.values());
 
   private final TcpOptions options;
+  private volatile PeerAdmission admission = PeerAdmission.OPEN;
   private volatile IntSupplier deploymentFormat = () -> FormatVersions.OLDEST_PEER;
 
   /** The unauthenticated opening of a connection. {@code stripeIndex} only selects a loop. */
@@ -72,7 +75,7 @@ final class Handshake {
   }
 
   PeerHello createHello(NodeId target, int stripeIndex) {
-    return PeerHello.newBuilder()
+    return startHello(target)
         .setDeployment(options.deployment())
         .addAllSites(options.sites())
         .setPartitionCount(options.partitionCount())
@@ -83,6 +86,30 @@ final class Handshake {
         .setStripeIndex(stripeIndex)
         .setFormats(getLocalFormats(target))
         .build();
+  }
+
+  /** Returns a hello that has only this node's identity, if {@code target} is in its site. */
+  private PeerHello.Builder startHello(NodeId target) {
+    PeerHello.Builder hello = PeerHello.newBuilder();
+    return isInLocalSite(target) ? hello.setIdentity(getLocalIdentity()) : hello;
+  }
+
+  NodeIdentity getLocalIdentity() {
+    return admission.getLocalIdentity();
+  }
+
+  void setAdmission(PeerAdmission peerAdmission) {
+    admission = peerAdmission;
+  }
+
+  /** Checks the node ID of the sender of {@code hello}, which has passed {@link #checkHello}. */
+  void checkIdentity(PeerHello hello) throws RefusedPeerException {
+    NodeId source = getSource(hello);
+    String refusal =
+        isInLocalSite(source) ? admission.checkIdentity(source, hello.getIdentity()) : null;
+    if (refusal != null) {
+      throw new RefusedPeerException(refusal);
+    }
   }
 
   /** Checks that the sender of {@code hello} belongs to this deployment and means this node. */

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.transport.NodeIdentity;
 import dev.anabranch.protocol.transport.PeerHello;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -43,6 +44,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Channel channel;
   private PeerHello peerHello = PeerHello.getDefaultInstance();
   private int checkedDeploymentFormat;
+  private @Nullable NodeIdentity checkedLocalIdentity;
   private boolean established;
   private boolean closed;
   private boolean awaitingRead;
@@ -94,6 +96,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
           receiveHello(PeerHello.parseFrom(frame), context.channel());
         } else if (frame != null && !frame.isEmpty()) {
           recheckFormats();
+          recheckIdentity();
           network.deliverFrame(requireNonNull(link), frame);
         }
       }
@@ -147,6 +150,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         throw new RefusedPeerException("its address is served by " + Handshake.getSource(hello));
       }
     }
+    // Both hellos have been sent, so a node whose ID is removed learns that from this one.
+    network.getHandshake().checkIdentity(hello);
     peerHello = hello;
     established = true;
     awaitingRead = false;
@@ -159,6 +164,16 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (deploymentFormat != checkedDeploymentFormat) {
       network.getHandshake().checkFormats(peerHello);
       checkedDeploymentFormat = deploymentFormat;
+    }
+  }
+
+  /** The peer's ID can be removed while the connection is open. */
+  @SuppressWarnings("ReferenceEquality") // It runs for every frame.
+  private void recheckIdentity() throws RefusedPeerException {
+    NodeIdentity localIdentity = network.getHandshake().getLocalIdentity();
+    if (localIdentity != checkedLocalIdentity) {
+      network.getHandshake().checkIdentity(peerHello);
+      checkedLocalIdentity = localIdentity;
     }
   }
 

@@ -10,6 +10,7 @@ import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.cluster.runtime.SystemSockets;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerAdmission;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
 import io.micrometer.core.instrument.Counter;
@@ -147,6 +148,11 @@ public final class TcpPeerNetwork implements PeerNetwork {
   @Override
   public void requireFormatVersion(IntSupplier formatVersion) {
     handshake.setDeploymentFormat(formatVersion);
+  }
+
+  @Override
+  public void requireAdmission(PeerAdmission admission) {
+    handshake.setAdmission(admission);
   }
 
   @Override

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerAdmission;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.transport.NodeIdentity;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,6 +69,37 @@ final class TcpPeerNetworkTest {
     for (ByteString frame : frames) {
       assertThat(takeEvent(second.receivedFrames)).isEqualTo(frame);
     }
+  }
+
+  @Test
+  void refusesAPeerOnceItsIdIsRemoved() throws Exception {
+    NodeId removedNode = new NodeId(FIRST.site(), "removed");
+    Endpoint first = startEndpoint(FIRST, "example", 8, 0);
+    Endpoint removed = startEndpoint(removedNode, "example", 8, 0);
+    removed.learnAddressOf(FIRST, first);
+    ByteString frame = ByteString.copyFromUtf8("frame");
+    removed.network.send(FIRST, TrafficClass.CONTROL, 0, frame);
+    assertThat(takeEvent(first.receivedFrames)).isEqualTo(frame);
+
+    first.network.requireAdmission(
+        new PeerAdmission() {
+          @Override
+          public NodeIdentity getLocalIdentity() {
+            return NodeIdentity.newBuilder().setFoundingId(1).build();
+          }
+
+          @Override
+          public String checkIdentity(NodeId peer, NodeIdentity identity) {
+            return "the ID is removed";
+          }
+        });
+
+    // The first frame uses the open connection, and the second a new one.
+    for (TrafficClass trafficClass : List.of(TrafficClass.CONTROL, TrafficClass.DATA)) {
+      removed.network.send(FIRST, trafficClass, 0, frame);
+      assertThat(takeEvent(removed.disconnectedPeers)).isEqualTo(FIRST);
+    }
+    assertThat(first.receivedFrames).isEmpty();
   }
 
   @Test

@@ -2,8 +2,10 @@ package dev.anabranch.tools.simulation.environment;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerAdmission;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.transport.NodeIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,7 +132,9 @@ public final class VirtualNetwork {
             (frame, rule) -> {
               applyRules(
                   new Frame(
-                      frame.link, frame.content == null ? null : rewriter.apply(frame.content)),
+                      frame.link,
+                      frame.sender,
+                      frame.content == null ? null : rewriter.apply(frame.content)),
                   rule.index + 1);
               return true;
             }));
@@ -217,10 +221,11 @@ public final class VirtualNetwork {
 
   private void sendReset(Link link) {
     Route route = link.route;
-    transmitFrame(link.target.getLink(route.source(), route.trafficClass()), null);
+    transmitFrame(
+        link.target.getLink(route.source(), route.trafficClass()), link.target.getIdentity(), null);
   }
 
-  private void transmitFrame(Link link, @Nullable ByteString content) {
+  private void transmitFrame(Link link, NodeIdentity sender, @Nullable ByteString content) {
     long nowNanos = scheduler.getNowNanos();
     long arrivalNanos =
         nowNanos + link.delayNanos + random.nextLong(link.delayNanos / JITTER_DIVISOR + 1);
@@ -228,7 +233,7 @@ public final class VirtualNetwork {
       arrivalNanos = Math.max(arrivalNanos, link.lastArrivalNanos);
       link.lastArrivalNanos = arrivalNanos;
     }
-    Frame frame = new Frame(link, content);
+    Frame frame = new Frame(link, sender, content);
     scheduler.scheduleNanos(arrivalNanos - nowNanos, () -> applyRules(frame, 0));
   }
 
@@ -246,9 +251,13 @@ public final class VirtualNetwork {
   private void deliverFrame(Frame frame) {
     Route route = frame.link.route;
     Host target = frame.link.target;
+    boolean isRefused =
+        target.endpoint != null
+            && !route.isBetweenSites()
+            && target.endpoint.admission.checkIdentity(route.source(), frame.sender) != null;
     if (frame.content == null) {
       target.reportDisconnect(route.source(), route.trafficClass());
-    } else if (target.endpoint != null) {
+    } else if (target.endpoint != null && !isRefused) {
       frameListener.accept(route, frame.content);
       target.endpoint.receiveFrame(route, frame.content);
     } else if (target.machine.isPowered()) {
@@ -256,8 +265,8 @@ public final class VirtualNetwork {
     }
   }
 
-  /** A frame without content is a connection reset. */
-  private record Frame(Link link, @Nullable ByteString content) {}
+  /** A frame without content is a connection reset. {@code sender} stands for the handshake. */
+  private record Frame(Link link, NodeIdentity sender, @Nullable ByteString content) {}
 
   private interface RuleAction {
     /** Returns false if the frame continues to the next rule. */
@@ -325,6 +334,10 @@ public final class VirtualNetwork {
       return links[index];
     }
 
+    NodeIdentity getIdentity() {
+      return (endpoint == null ? PeerAdmission.OPEN : endpoint.admission).getLocalIdentity();
+    }
+
     List<Link> getLinks() {
       return linksByTarget.values().stream()
           .flatMap(Arrays::stream)
@@ -344,6 +357,7 @@ public final class VirtualNetwork {
     final VirtualProcess process;
     final @Nullable Set<NodeId> knownPeers;
     @Nullable Receiver receiver;
+    PeerAdmission admission = PeerAdmission.OPEN;
 
     Endpoint(Host host, VirtualProcess process) {
       this.host = host;
@@ -368,7 +382,7 @@ public final class VirtualNetwork {
       if (process.isAlive()) {
         frameCount++;
         scheduler.addToTrace(frame.size());
-        transmitFrame(host.getLink(target, trafficClass), frame);
+        transmitFrame(host.getLink(target, trafficClass), admission.getLocalIdentity(), frame);
       }
       return process.isAlive();
     }
@@ -384,6 +398,11 @@ public final class VirtualNetwork {
     @Override
     public void learnAddress(NodeId peer, String address) {
       addKnownPeer(peer);
+    }
+
+    @Override
+    public void requireAdmission(PeerAdmission peerAdmission) {
+      admission = peerAdmission;
     }
 
     void addKnownPeer(NodeId peer) {

@@ -92,7 +92,7 @@ public final class Scenario {
     for (SimulatedSite site : scenario.getSites()) {
       IntStream.range(0, options.nodesPerSite()).forEach(_ -> site.addNode(formatVersion));
     }
-    scenario.sampleReplicaStatuses();
+    scenario.inspectSites();
     scenario.waitUntil(
         "readiness of all nodes",
         () -> scenario.getNodes().stream().allMatch(SimulatedNode::isReady));
@@ -302,8 +302,9 @@ public final class Scenario {
         "workflows changed during each of " + MAX_FINAL_READ_COUNT + " final reads");
   }
 
-  private void sampleReplicaStatuses() {
+  private void inspectSites() {
     for (SimulatedSite site : sites.values()) {
+      site.initIfEmpty();
       for (SimulatedNode simulatedNode : site.getNodes()) {
         Node node = simulatedNode.findNode();
         if (node != null) {
@@ -313,7 +314,7 @@ public final class Scenario {
         }
       }
     }
-    getScheduler().schedule(STATUS_INTERVAL, this::sampleReplicaStatuses);
+    getScheduler().schedule(STATUS_INTERVAL, this::inspectSites);
   }
 
   private Optional<String> findMissingTransition(List<String> siteNames) {

@@ -8,7 +8,11 @@ import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.node.InitSiteRequest;
+import dev.anabranch.protocol.node.InitSiteResponse;
+import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.server.node.Node;
 import dev.anabranch.server.node.NodeEnvironment;
 import dev.anabranch.server.partition.PartitionOptions;
@@ -19,12 +23,15 @@ import dev.anabranch.tools.simulation.environment.VirtualProcess;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production {@link Node}. Inject faults through {@link #getMachine}. */
 public final class SimulatedNode {
+  private static final Duration INIT_TIMEOUT = Duration.ofSeconds(15);
 
   private final VirtualMachine machine;
   private final ConsensusOptions consensus;
@@ -69,6 +76,22 @@ public final class SimulatedNode {
   /** Returns whether the node has joined and caught up. It can be slow or cut off. */
   public boolean isReady() {
     return machine.isRunning() && node != null && node.hasJoined();
+  }
+
+  /** Returns whether the node runs with an empty disk, and has found no site to join. */
+  public boolean awaitsSite() {
+    Node runningNode = findNode();
+    return runningNode != null && runningNode.getMembership().awaitsSite();
+  }
+
+  /** Acts as {@code anabranch site init} with the address of the running process. */
+  CompletableFuture<InitSiteResponse> initSite() {
+    return getDirectAddress()
+        .openChannel(CallHeaders.JAVA_SDK)
+        .call(
+            NodeServiceGrpc.getInitSiteMethod(),
+            InitSiteRequest.newBuilder().setSite(getNodeId().site()).build(),
+            INIT_TIMEOUT);
   }
 
   public VirtualProcess getProcess() {

@@ -2,8 +2,11 @@ package dev.anabranch.tools.simulation.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.node.InitSiteResponse;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.SiteBalancer;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -15,6 +18,7 @@ import dev.anabranch.tools.simulation.invariant.InvariantMonitor;
 import dev.anabranch.tools.simulation.worker.SimulatedWorker;
 import dev.anabranch.tools.simulation.worker.WorkerContext;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +28,8 @@ import java.util.Set;
 
 /** The nodes and workers of one site. */
 public final class SimulatedSite {
+  private static final Duration PROCESS_START_TIME = Duration.ofMillis(100);
+
   private final String name;
   private final ScenarioOptions options;
   private final VirtualEnvironment environment;
@@ -36,6 +42,7 @@ public final class SimulatedSite {
   private final Map<List<VirtualDisk.Image>, Runnable> restorationListeners = new HashMap<>();
   private int firstNodeNumber = 1;
   private int workerCount;
+  private boolean isInitializing;
 
   SimulatedSite(
       String name,
@@ -96,6 +103,21 @@ public final class SimulatedSite {
     killNodes();
     nodes.forEach(node -> node.setMaxFormatVersion(FormatVersions.CURRENT));
     startNodes();
+  }
+
+  /** Runs {@code site init} at the first node. A site whose nodes are all empty needs no call. */
+  @CanIgnoreReturnValue
+  public InitSiteResponse initSite() {
+    environment.getScheduler().runFor(PROCESS_START_TIME);
+    return environment.getScheduler().awaitResult(nodes.getFirst().initSite());
+  }
+
+  /** Acts as an operator, who runs {@code site init} once all nodes of the site run empty. */
+  void initIfEmpty() {
+    if (!isInitializing && !nodes.isEmpty() && nodes.stream().allMatch(SimulatedNode::awaitsSite)) {
+      isInitializing = true;
+      Futures.handleOutcome(nodes.getFirst().initSite(), (_, _) -> isInitializing = false);
+    }
   }
 
   /** Decommissions all nodes, and founds the site again on empty nodes with the next names. */

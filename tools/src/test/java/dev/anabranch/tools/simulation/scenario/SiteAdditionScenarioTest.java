@@ -9,6 +9,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -74,6 +75,33 @@ final class SiteAdditionScenarioTest {
     added.getClient().signalWorkflow("shipment", "arrived");
     added.getClient().awaitResult("shipment");
     scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void onlySiteServesAfterItsRestartIfTheAddedSiteWasFoundedFirst(int nodeCount) {
+    ScenarioOptions options =
+        ScenarioOptions.DEFAULT.withSites(SITES.subList(0, 1)).withNodesPerSite(nodeCount);
+    ScenarioOptions extended = options.withSites(SITES.subList(0, 2));
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+    // The handshake refuses a site that the configuration lacks.
+    NetworkFault refusal = east.isolate();
+    SimulatedSite added = scenario.addSite(extended);
+    scenario.runFor(Duration.ofMinutes(1));
+
+    east.killNodes();
+    refusal.heal();
+    east.getNodes().forEach(node -> node.setConfig(extended.createConfig(node.getNodeId())));
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    var signal = scenario.getRequests().createSignal("shipment", "arrived");
+    east.getClient().callOnce(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal);
+    scenario.waitUntil(
+        "the added site is ready",
+        () -> added.getNodes().stream().allMatch(SimulatedNode::isReady));
   }
 
   @ParameterizedTest
