@@ -94,6 +94,15 @@ public final class MemoryBudget {
       return grant;
     }
 
+    /** Makes this the next reservation that a release grants, if it still waits. */
+    public void moveToFront() {
+      synchronized (MemoryBudget.this) {
+        if (waitingReservations.contains(this)) {
+          waitingReservations.addFirst(this);
+        }
+      }
+    }
+
     /** Returns the bytes or ends the wait. Idempotent. */
     public void releaseBytes() {
       boolean mustGrant = removeReservation(this);

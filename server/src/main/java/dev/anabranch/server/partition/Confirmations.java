@@ -43,6 +43,12 @@ public interface Confirmations {
   /** Completes when {@link #isConfirmed}. Fails with {@code UNAVAILABLE} after {@code timeout}. */
   CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout);
 
+  /**
+   * Until {@code wait} completes, ships the namespace's log ahead of those of other partitions, and
+   * exempts it from the standby's pacing. Call it only for the wait of a client.
+   */
+  void prioritizeShipping(String namespaceId, CompletableFuture<?> wait);
+
   /** Returns false if control operations are acknowledged with one copy. */
   default boolean confirmsControlOperations(String namespaceId) {
     return hasConfirmationQuorum(namespaceId) || hasMultiSiteDurability(namespaceId);

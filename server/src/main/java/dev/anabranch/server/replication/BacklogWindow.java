@@ -5,6 +5,7 @@ import dev.anabranch.cluster.runtime.MemoryBudget.Reservation;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -30,16 +31,17 @@ final class BacklogWindow {
 
   /** Calls {@code readStarter} once memory is reserved, unless the session closes first. */
   void acquirePermit(Consumer<Permit> readStarter) {
-    if (!session.leader().isOpen()) {
-      return;
+    if (session.leader().isOpen()) {
+      Permit permit = requestPermit();
+      session.runWhenGranted(permit.getGrant(), () -> readStarter.accept(permit));
     }
+  }
+
+  /** The session must be open. */
+  Permit requestPermit() {
     Permit permit = new Permit(nodeBudget.reserveBytes(ESTIMATED_READ_BYTES));
     permits.add(permit);
-    if (permit.reservation.getGrant().isDone()) {
-      readStarter.accept(permit);
-    } else {
-      session.continueWith(permit.reservation.getGrant(), _ -> readStarter.accept(permit), _ -> {});
-    }
+    return permit;
   }
 
   void close() {
@@ -52,6 +54,14 @@ final class BacklogWindow {
 
     private Permit(Reservation reservation) {
       this.reservation = reservation;
+    }
+
+    CompletableFuture<Boolean> getGrant() {
+      return reservation.getGrant();
+    }
+
+    void raisePriority() {
+      reservation.moveToFront();
     }
 
     /** Replaces the estimate with the size of what was read. */

@@ -35,6 +35,7 @@ final class LogReceiver {
   private final TransitionSink sink;
   private final List<ReceivedSegment> waitingSegments = new ArrayList<>();
   private boolean isDeferred;
+  private long prioritySequence;
 
   LogReceiver(ReplicationSession session, OriginLog log, TransitionSink sink) {
     this.session = session;
@@ -58,6 +59,16 @@ final class LogReceiver {
     session.leader().getLoop().execute(this::storeSegments);
     scheduleResponse(received);
     return received.outcome.thenCompose(this::respondAfterCommit);
+  }
+
+  /** Exempts the entries up to {@code sequence} from pacing, and ends a current pause. */
+  void prioritizeEntries(long sequence) {
+    long storedSequence = log.getStaged().getSequence();
+    if (isDeferred && prioritySequence <= storedSequence && sequence > storedSequence) {
+      isDeferred = false;
+      session.leader().getLoop().execute(this::storeSegments);
+    }
+    prioritySequence = Math.max(prioritySequence, sequence);
   }
 
   /** Like {@link #receiveSegment}, but a duplicate waits for the outcome of the queued original. */
@@ -162,7 +173,8 @@ final class LogReceiver {
       return;
     }
     SerializedTransition transition = received.getTransition(index);
-    switch (sink.storeReplicatedTransition(log.getNamespaceId(), transition)) {
+    boolean hasPriority = received.getFirstSequence() + index <= prioritySequence;
+    switch (sink.storeReplicatedTransition(log.getNamespaceId(), transition, hasPriority)) {
       case TransitionSink.StoreResult.Stored _ -> log.appendTransition(entry, transition.message());
       case TransitionSink.StoreResult.ParentMissing _ -> finishSegment(received, true);
       case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {

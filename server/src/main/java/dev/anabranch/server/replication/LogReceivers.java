@@ -30,24 +30,32 @@ final class LogReceivers {
   }
 
   CompletableFuture<ShipResponse> receiveSegment(ShipRequest request) {
+    long startNanos = session.getMonotonicNanos();
     fences.raiseFence(request.getNamespaceId(), request.getFenceVersion());
     LogSegment segment =
         MessageCodec.decompressMessage(LogSegment.parser(), request.getCompressedSegment());
     OriginLog log =
         logs.getOrCreateLog(request.getNamespaceId(), segment.getEnd().getFailoverVersion());
     LogReceiver receiver = getReceiver(log);
+    receiver.prioritizeEntries(request.getPrioritySequence());
     CompletableFuture<ShipResponse> outcome =
         request.getHedged()
             ? receiver.receiveHedgedSegment(segment)
             : receiver.receiveSegment(segment);
-    return outcome.thenApply(response -> addAcceptedSequence(log, response));
+    return outcome.thenApply(
+        response ->
+            addAcceptedSequence(log, response)
+                .setProcessingNanos(session.getMonotonicNanos() - startNanos)
+                .build());
   }
 
   CompletableFuture<ShipResponse> awaitSegment(AwaitSegmentRequest request) {
     OriginLog log = logs.getOrCreateLog(request.getNamespaceId(), request.getFailoverVersion());
-    return getReceiver(log)
+    LogReceiver receiver = getReceiver(log);
+    receiver.prioritizeEntries(request.getPrioritySequence());
+    return receiver
         .awaitSegment(request.getLastSequence())
-        .thenApply(response -> addAcceptedSequence(log, response));
+        .thenApply(response -> addAcceptedSequence(log, response).build());
   }
 
   /** See {@link LogReceiver#resumeAfterSkip}. */
@@ -62,9 +70,9 @@ final class LogReceivers {
     receiversByLog.values().forEach(LogReceiver::close);
   }
 
-  private ShipResponse addAcceptedSequence(OriginLog log, ShipResponse response) {
+  private ShipResponse.Builder addAcceptedSequence(OriginLog log, ShipResponse response) {
     long sequence = fences.getAcceptedSequence(log, response.getWatermark().getSequence());
-    return response.toBuilder().setAcceptedSequence(sequence).build();
+    return response.toBuilder().setAcceptedSequence(sequence);
   }
 
   private LogReceiver getReceiver(OriginLog log) {

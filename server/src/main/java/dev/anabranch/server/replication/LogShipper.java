@@ -6,9 +6,10 @@ import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.replication.SegmentPermits.Permit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,6 +123,10 @@ final class LogShipper {
     pipeline.sendNextSegment();
   }
 
+  private boolean hasPriority() {
+    return isOrigin && peer.hasPriority(log);
+  }
+
   /**
    * Batches leave at multiples of the interval on the wall clock. Those of all partitions then
    * arrive together, and share the standby's wake-ups, Raft frames and log syncs.
@@ -137,6 +142,7 @@ final class LogShipper {
             .setNamespaceId(log.getNamespaceId())
             .setCompressedSegment(log.compressSegment(segment))
             .setHedged(isHedged)
+            .setPrioritySequence(hasPriority() ? segment.getEnd().getSequence() : 0)
             .setFenceVersion(peer.getRequiredFenceVersion(log.getNamespaceId()))
             .build();
     return session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT);
@@ -171,12 +177,13 @@ final class LogShipper {
             .setNamespaceId(log.getNamespaceId())
             .setFailoverVersion(log.getVersion())
             .setLastSequence(lastSequence)
+            .setPrioritySequence(hasPriority() ? log.getCommitted().getSequence() : 0)
             .build();
     return session.callPeer(
         peer.getSite(), ReplicationMethods.AWAIT_SEGMENT, request, CALL_TIMEOUT);
   }
 
-  private record SentSegment(long lastSequence, int byteCount, Runnable completionListener) {}
+  private record SentSegment(long lastSequence, int byteCount, Permit permit) {}
 
   /** The calls in flight since the last failure. A replaced pipeline sends nothing more. */
   private final class Pipeline {
@@ -184,11 +191,16 @@ final class LogShipper {
     private long sentSequence;
     private boolean isPaused;
     private boolean isBatching;
+    private boolean hadPriority;
+    private @Nullable Permit awaitedPermit;
 
     void sendNextSegment() {
       long firstSequence = Math.max(sentSequence, acknowledged.getSequence()) + 1;
-      if (pipeline != this
-          || isPaused
+      if (pipeline != this || !session.leader().isOpen()) {
+        return;
+      }
+      applyPriority();
+      if (isPaused
           || (isBatching && firstSequence > awaitedSequence)
           || !(isOrigin || isRelaying)
           || !peer.acceptsEntries(log.getNamespaceId())
@@ -201,36 +213,52 @@ final class LogShipper {
         return;
       }
       isPaused = true;
+      Permit permit = peer.getSegmentPermits().requestPermit(getReadBytes());
+      awaitedPermit = permit;
+      applyPriority();
+      permit.awaitLink(() -> reserveMemory(firstSequence, permit));
+    }
+
+    private void applyPriority() {
+      boolean hasPriority = hasPriority() && peer.acceptsEntries(log.getNamespaceId());
+      if (hasPriority) {
+        window.openFully();
+        if (awaitedPermit != null) {
+          awaitedPermit.raisePriority();
+        }
+        if (!hadPriority && sentSequence > acknowledged.getSequence() && !peer.isCurrent(log)) {
+          // The peer can be pacing segments that fill the window. Their own calls handle failures.
+          session.continueWith(callAwaitSegment(acknowledged.getSequence()), _ -> {}, _ -> {});
+        }
+      }
+      hadPriority = hasPriority;
+    }
+
+    private void reserveMemory(long firstSequence, Permit permit) {
       if (log.isInTail(firstSequence)) {
-        readSegment(firstSequence, _ -> {}, () -> {});
+        readSegment(firstSequence, permit);
       } else {
-        peer.getBacklogWindow().acquirePermit(permit -> readBacklog(firstSequence, permit));
+        permit.awaitMemory(() -> readSegment(firstSequence, permit));
+        applyPriority();
       }
     }
 
     /** A site that was detached during the wait for {@code permit} must get no later entry. */
-    private void readBacklog(long firstSequence, BacklogWindow.Permit permit) {
-      if (pipeline == this && peer.acceptsEntries(log.getNamespaceId())) {
-        readSegment(firstSequence, permit::setByteCount, permit::releaseBytes);
-      } else {
-        permit.releaseBytes();
-        restart();
+    private void readSegment(long firstSequence, Permit permit) {
+      awaitedPermit = null;
+      if (pipeline != this || !peer.acceptsEntries(log.getNamespaceId())) {
+        abandonSegment(permit);
+        return;
       }
+      session.continueWith(
+          log.readSegment(firstSequence, permit.getMaxBytes()),
+          segment -> sendSegment(firstSequence, segment, permit),
+          _ -> abandonSegment(permit));
     }
 
-    /** {@code completionListener} runs when the segment is stored or abandoned. */
-    private void readSegment(
-        long firstSequence, LongConsumer sizeListener, Runnable completionListener) {
-      session.continueWith(
-          log.readSegment(firstSequence, getReadBytes()),
-          segment -> {
-            sizeListener.accept(segment.getSerializedSize());
-            sendSegment(firstSequence, segment, completionListener);
-          },
-          error -> {
-            completionListener.run();
-            restart();
-          });
+    private void abandonSegment(Permit permit) {
+      permit.releaseBytes();
+      restart();
     }
 
     void pauseShipping(Duration duration) {
@@ -252,10 +280,9 @@ final class LogShipper {
       return (int) (peer.isLatestLog(log) ? Math.max(minBytes, window.getFreeBytes()) : minBytes);
     }
 
-    private void sendSegment(long firstSequence, LogSegment segment, Runnable completionListener) {
+    private void sendSegment(long firstSequence, LogSegment segment, Permit permit) {
       if (segment.getEntriesCount() == 0 || OriginLog.getFirstSequence(segment) > firstSequence) {
-        completionListener.run();
-        restart();
+        abandonSegment(permit);
         return;
       }
       int segmentBytes = segment.getSerializedSize();
@@ -266,13 +293,14 @@ final class LogShipper {
           isOrigin
               && firstSequence <= awaitedSequence
               && segment.getEnd().getByteCount() - acknowledged.getByteCount() <= MAX_HEDGE_BYTES;
-      awaitResponse(
-          callShip(segment, isHedged),
-          new SentSegment(lastSequence, segmentBytes, completionListener));
+      boolean isFull = segmentBytes >= Math.min(SEGMENT_BYTES, permit.getMaxBytes());
+      CompletableFuture<ShipResponse> call = callShip(segment, isHedged);
+      permit.trackCall(call, segmentBytes);
+      awaitResponse(call, new SentSegment(lastSequence, segmentBytes, permit));
       if (isHedged) {
         sendHedge();
       }
-      if (segmentBytes >= SEGMENT_BYTES) {
+      if (isFull) {
         pauseShipping(peer.chargeBacklogRead(log, segment));
       } else {
         isPaused = false;
@@ -298,7 +326,7 @@ final class LogShipper {
           call,
           response -> handleResponse(response, segment),
           error -> {
-            segment.completionListener().run();
+            segment.permit().releaseBytes();
             handleFailure(error);
           });
     }
@@ -306,7 +334,7 @@ final class LogShipper {
     private void handleResponse(ShipResponse response, SentSegment segment) {
       peer.recordShipResponse(log, response);
       if (pipeline != this) {
-        segment.completionListener().run();
+        segment.permit().releaseBytes();
         return;
       }
       acknowledgePosition(response.getWatermark());
@@ -316,14 +344,13 @@ final class LogShipper {
         peer.relayNamespace(log.getNamespaceId());
       }
       if (response.getWatermark().getSequence() >= segment.lastSequence()) {
-        segment.completionListener().run();
+        segment.permit().releaseBytes();
         window.removeSegment(segment.lastSequence(), segment.byteCount());
         sendNextSegment();
       } else if (response.getQueued()) {
         awaitResponse(callAwaitSegment(segment.lastSequence()), segment);
       } else {
-        segment.completionListener().run();
-        restart();
+        abandonSegment(segment.permit());
       }
     }
 

@@ -83,6 +83,11 @@ final class PartitionConfirmations implements Confirmations {
   }
 
   @Override
+  public void prioritizeShipping(String namespaceId, CompletableFuture<?> wait) {
+    peers.getPriority().addWait(namespaceId, wait);
+  }
+
+  @Override
   public CompletableFuture<Void> awaitCurrentStandby(String namespaceId, Duration timeout) {
     return tracker.awaitReport(
         () -> !confirmsControlOperations(namespaceId) || canConfirmWrites(namespaceId),

@@ -47,12 +47,13 @@ final class PeerSite {
   private final TransitionSink sink;
   private final String site;
   private final long sessionId;
-  private final Consumer<OriginLog> progressListener;
+  private final PeerSites peers;
   private final ReplicationMetrics.Peer metrics;
   private final CoveredWatermarks coveredWatermarks;
   private final ExchangeState exchangeState;
   private final IdleHeartbeat idleHeartbeat;
   private final BacklogWindow backlogWindow;
+  private final SegmentPermits segmentPermits;
   private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
   private final Set<String> transferringNamespaceIds = new HashSet<>();
   private final Set<String> activeNamespaceIds = new HashSet<>();
@@ -67,7 +68,7 @@ final class PeerSite {
       TransitionSink sink,
       String site,
       long sessionId,
-      Consumer<OriginLog> progressListener) {
+      PeerSites peers) {
     this.session = session;
     this.logs = logs;
     this.confirmations = confirmations;
@@ -76,9 +77,11 @@ final class PeerSite {
     this.sessionId = sessionId;
     this.exchangeState = new ExchangeState(logs);
     this.idleHeartbeat = new IdleHeartbeat(session, logs, site);
-    this.backlogWindow = new BacklogWindow(session, session.context().getBacklogBudget(site));
+    this.backlogWindow =
+        new BacklogWindow(session, session.context().getBudgets(site).backlogMemory());
     this.nextLagReportNanos = session.getMonotonicNanos();
-    this.progressListener = progressListener;
+    this.peers = peers;
+    this.segmentPermits = new SegmentPermits(session, site, backlogWindow);
     this.coveredWatermarks = new CoveredWatermarks(logs);
     this.metrics = session.context().metrics().getPeer(site);
   }
@@ -89,6 +92,18 @@ final class PeerSite {
 
   BacklogWindow getBacklogWindow() {
     return backlogWindow;
+  }
+
+  SegmentPermits getSegmentPermits() {
+    return segmentPermits;
+  }
+
+  boolean hasPriority(OriginLog log) {
+    return peers.getPriority().hasPriority(log, site);
+  }
+
+  long getAcceptedSequence(OriginLog log) {
+    return confirmations.getAcceptedSequence(site, log);
   }
 
   Reachability getReachability() {
@@ -115,7 +130,7 @@ final class PeerSite {
   boolean isCurrent(OriginLog log) {
     LogShipper shipper = getShipper(log);
     return acceptsEntries(log.getNamespaceId())
-        && confirmations.getAcceptedSequence(site, log) >= shipper.getAcknowledged().getSequence()
+        && getAcceptedSequence(log) >= shipper.getAcknowledged().getSequence()
         && shipper.getLagTracker().getLagMillis() < Confirmations.MAX_CONFIRMATION_LAG.toMillis();
   }
 
@@ -193,7 +208,7 @@ final class PeerSite {
   }
 
   void notifyProgress(OriginLog log) {
-    progressListener.accept(log);
+    peers.handleProgress(log);
   }
 
   /** Starts the periodic exchange. */
@@ -282,6 +297,7 @@ final class PeerSite {
   }
 
   void close() {
+    segmentPermits.close();
     backlogWindow.close();
     metrics.setPendingMillis(session.leader().getGroupId(), 0);
   }

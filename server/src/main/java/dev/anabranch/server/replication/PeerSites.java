@@ -22,18 +22,23 @@ final class PeerSites {
   private final OriginLogs logs;
   private final Map<String, PeerSite> peersBySite = new LinkedHashMap<>();
   private final ConditionWaiters waiters;
+  private final ShippingPriority priority;
 
   PeerSites(ReplicationSession session, OriginLogs logs) {
     this.session = session;
     this.logs = logs;
     this.waiters = new ConditionWaiters(session);
+    this.priority = new ShippingPriority(session, logs, this);
+  }
+
+  ShippingPriority getPriority() {
+    return priority;
   }
 
   void start(ConfirmationTracker confirmations, TransitionSink sink, long sessionId) {
     for (String site : session.context().topology().getSites()) {
       if (!site.equals(session.getLocalSite())) {
-        PeerSite peer =
-            new PeerSite(session, logs, confirmations, sink, site, sessionId, this::handleProgress);
+        PeerSite peer = new PeerSite(session, logs, confirmations, sink, site, sessionId, this);
         peersBySite.put(site, peer);
         peer.start();
       }
@@ -142,7 +147,7 @@ final class PeerSites {
                     peer.getShipper(log).getAcknowledged().getSequence() >= id.getOriginSequence());
   }
 
-  private void handleProgress(OriginLog log) {
+  void handleProgress(OriginLog log) {
     log.setCommonPosition(getCommonPosition(log));
     waiters.recheckConditions();
   }

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentMap;
  *
  * @param logLimitBytes the size above which an origin log is trimmed although a site still needs
  *     it; that site then receives a snapshot
- * @param backlogBudgetsBySite initially empty; see {@link BacklogWindow}
+ * @param budgetsBySite initially empty
  */
 public record ReplicationContext(
     NodeRuntime runtime,
@@ -25,9 +25,17 @@ public record ReplicationContext(
     NamespaceAuthority authority,
     ReplicationMetrics metrics,
     long logLimitBytes,
-    ConcurrentMap<String, MemoryBudget> backlogBudgetsBySite) {
-  MemoryBudget getBacklogBudget(String site) {
-    return backlogBudgetsBySite.computeIfAbsent(
-        site, _ -> new MemoryBudget(BacklogWindow.NODE_BYTES_PER_SITE));
+    ConcurrentMap<String, SiteBudgets> budgetsBySite) {
+
+  /** What the partitions of a node share for their traffic to one site. */
+  public record SiteBudgets(MemoryBudget backlogMemory, LinkScheduler linkScheduler) {}
+
+  SiteBudgets getBudgets(String site) {
+    return budgetsBySite.computeIfAbsent(
+        site,
+        _ ->
+            new SiteBudgets(
+                new MemoryBudget(BacklogWindow.NODE_BYTES_PER_SITE),
+                new LinkScheduler(runtime.getClock())));
   }
 }

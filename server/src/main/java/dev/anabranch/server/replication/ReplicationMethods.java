@@ -49,7 +49,6 @@ final class ReplicationMethods {
           FetchSegmentRequest.parser(),
           ShipRequest.parser());
 
-  /** The method name is part of the protocol with release 0.1.0. */
   static final PeerMethod<SnapshotTransferRequest, SnapshotTransferResponse> TRANSFER_SNAPSHOT =
       new PeerMethod<>(
           "replication.seed",

@@ -115,6 +115,15 @@ record ReplicationSession(
         });
   }
 
+  /** Runs {@code task} at once if {@code grant} is complete, and otherwise in a later loop task. */
+  void runWhenGranted(CompletableFuture<Boolean> grant, Runnable task) {
+    if (grant.isDone()) {
+      task.run();
+    } else {
+      continueWith(grant, _ -> task.run(), _ -> {});
+    }
+  }
+
   /** Runs {@code task} when the staged writes have committed, unless the session closes first. */
   void runAfterCommit(Runnable task) {
     Futures.runOnSuccess(leader.awaitCommit(), () -> leader.getLoop().execute(task));

@@ -37,7 +37,8 @@ final class SegmentFetcher {
     this.fences = fences;
     this.receivers = receivers;
     this.window =
-        new BacklogWindow(session, session.context().getBacklogBudget(session.getLocalSite()));
+        new BacklogWindow(
+            session, session.context().getBudgets(session.getLocalSite()).backlogMemory());
   }
 
   /** Completes when this site has committed one further segment of {@code version}, or cannot. */

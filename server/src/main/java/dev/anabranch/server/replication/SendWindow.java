@@ -36,6 +36,15 @@ final class SendWindow {
     return sendNanosByLastSequence.size() < MAX_CALL_COUNT && inFlightBytes < windowBytes;
   }
 
+  /**
+   * Skips the growth of the window, unless the renewal of the lease can be waiting for the link.
+   */
+  void openFully() {
+    if (!session.context().authority().isRenewalLate()) {
+      windowBytes = MAX_BYTES;
+    }
+  }
+
   long getWindowBytes() {
     return windowBytes;
   }

@@ -53,7 +53,9 @@ record SnapshotApplier(
     for (int index = startIndex; index < page.getTransitionsCount(); index++) {
       Transition transition = page.getTransitions(index);
       switch (sink.storeReplicatedTransition(
-          namespaceId, SerializedTransition.serializeMessage(transition))) {
+          namespaceId,
+          SerializedTransition.serializeMessage(transition),
+          /* hasPriority= */ false)) {
         case TransitionSink.StoreResult.Stored _ -> {}
         case TransitionSink.StoreResult.ParentMissing _ -> {
           stored.completeExceptionally(

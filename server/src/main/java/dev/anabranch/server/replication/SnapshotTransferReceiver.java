@@ -39,13 +39,14 @@ final class SnapshotTransferReceiver {
   }
 
   CompletableFuture<SnapshotTransferResponse> receivePage(SnapshotTransferRequest request) {
-    if (request.hasTransferId() && request.getPageIndex() == 0) {
+    if (request.getPageIndex() == 0) {
       return admitTransfer(request.getNamespaceId(), request.getTransferId());
     }
-    CompletableFuture<Void> stored =
-        request.hasTransferId() ? getQueue(request).addPage(request) : storePage(request);
-    return stored.thenCompose(
-        _ -> confirmAndRespond(request.getNamespaceId(), SnapshotTransferResponse.newBuilder()));
+    return getQueue(request)
+        .addPage(request)
+        .thenCompose(
+            _ ->
+                confirmAndRespond(request.getNamespaceId(), SnapshotTransferResponse.newBuilder()));
   }
 
   CompletableFuture<Empty> receiveKeepalive(SnapshotTransferRequest request) {
@@ -111,9 +112,6 @@ final class SnapshotTransferReceiver {
       SnapshotTransferRequest request, SnapshotTransferPage page, CompletableFuture<Void> stored) {
     if (page.hasSessionId() && page.getSessionId() != sessionId) {
       stored.completeExceptionally(Failures.createSessionClosedError());
-    } else if (!request.hasTransferId()) {
-      // A sender of format version 1 neither names its transfer nor waits for an admission.
-      applier.applyPage(request.getNamespaceId(), page, stored);
     } else if (isAdmitted(request) && stagedSnapshots.tryAddPage(request, page)) {
       stored.complete(null);
     } else {

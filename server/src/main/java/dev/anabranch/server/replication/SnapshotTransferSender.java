@@ -95,15 +95,11 @@ final class SnapshotTransferSender {
       withholdSnapshot();
       return;
     }
-    SnapshotPlan plan = SnapshotPlan.createPlan(logs, namespaceId, receiver);
-    switch (receiver.getAdmission()) {
-      case SNAPSHOT_ADMISSION_BUSY -> session.schedule(POLL_INTERVAL, this::requestAdmission);
-      case SNAPSHOT_ADMISSION_GRANTED -> {
-        sendKeepalive();
-        prepareChangeIndex(plan);
-      }
-      case SNAPSHOT_ADMISSION_UNSPECIFIED, UNRECOGNIZED ->
-          new Pipeline(plan, /* isIncremental= */ false).start();
+    if (receiver.getAdmission() == SnapshotAdmission.SNAPSHOT_ADMISSION_GRANTED) {
+      sendKeepalive();
+      prepareChangeIndex(SnapshotPlan.createPlan(logs, namespaceId, receiver));
+    } else {
+      session.schedule(POLL_INTERVAL, this::requestAdmission);
     }
   }
 
@@ -238,9 +234,7 @@ final class SnapshotTransferSender {
     }
 
     private int getWindowSize() {
-      return plan.receiver().getAdmission() == SnapshotAdmission.SNAPSHOT_ADMISSION_GRANTED
-          ? Math.ceilDiv(MAX_IN_FLIGHT_PAGES, peer.getSnapshotTransferCount())
-          : 1;
+      return Math.ceilDiv(MAX_IN_FLIGHT_PAGES, peer.getSnapshotTransferCount());
     }
 
     private void readNextPage() {

@@ -22,8 +22,11 @@ public interface TransitionSink {
    * Stages {@code transition} in the session before it returns {@link StoreResult.Stored}, so that
    * it commits atomically with its log entry. Any other result stages nothing of it. A transition
    * that the tree already has counts as stored.
+   *
+   * @param hasPriority whether a client waits for the transition, which is then not paced
    */
-  StoreResult storeReplicatedTransition(String namespaceId, SerializedTransition transition);
+  StoreResult storeReplicatedTransition(
+      String namespaceId, SerializedTransition transition, boolean hasPriority);
 
   /**
    * Reads the next page, of about a megabyte, of all committed transitions of a namespace, losing

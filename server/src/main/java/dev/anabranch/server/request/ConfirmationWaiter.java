@@ -18,18 +18,26 @@ public final class ConfirmationWaiter {
   private final Partition partition;
   private final String namespaceId;
   private final NodeClock clock;
+  private final boolean isClientCall;
   private final long admissionDeadlineNanos;
 
   /**
    * @param timeoutMillis how long the caller waits for this attempt, or zero for no limit.
    *     Admission ends before that, so that the caller learns the cause and the request has no
    *     effect.
+   * @param isClientCall false for a schedule or a batch. Their calls are repeated until they
+   *     succeed, so they skip admission, and their waits give replication no priority.
    */
   public ConfirmationWaiter(
-      Partition partition, String namespaceId, NodeClock clock, long timeoutMillis) {
+      Partition partition,
+      String namespaceId,
+      NodeClock clock,
+      long timeoutMillis,
+      boolean isClientCall) {
     this.partition = partition;
     this.namespaceId = namespaceId;
     this.clock = clock;
+    this.isClientCall = isClientCall;
     Duration admissionTimeout =
         timeoutMillis == 0
             ? Confirmations.TIMEOUT
@@ -43,9 +51,12 @@ public final class ConfirmationWaiter {
         .awaitWritable(namespaceId)
         .thenCompose(
             _ ->
-                partition
-                    .getConfirmations()
-                    .awaitCurrentStandby(namespaceId, getAdmissionTimeout()));
+                !isClientCall
+                    ? completedFuture(null)
+                    : prioritizeWait(
+                        partition
+                            .getConfirmations()
+                            .awaitCurrentStandby(namespaceId, getAdmissionTimeout())));
   }
 
   CompletableFuture<Void> awaitConfirmedStart(TransitionId id) {
@@ -59,11 +70,16 @@ public final class ConfirmationWaiter {
   private CompletableFuture<Void> awaitConfirmed(TransitionId id, Duration timeout) {
     return TransitionIds.isNone(id)
         ? completedFuture(null)
-        : partition
-            .getConfirmations()
-            .awaitConfirmed(namespaceId, id, timeout)
+        : prioritizeWait(partition.getConfirmations().awaitConfirmed(namespaceId, id, timeout))
             .thenRun(
                 () -> partition.getWriteLease().requireLease(namespaceId, id.getFailoverVersion()));
+  }
+
+  private CompletableFuture<Void> prioritizeWait(CompletableFuture<Void> wait) {
+    if (isClientCall) {
+      partition.getConfirmations().prioritizeShipping(namespaceId, wait);
+    }
+    return wait;
   }
 
   private Duration getAdmissionTimeout() {

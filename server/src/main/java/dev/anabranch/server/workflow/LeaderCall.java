@@ -58,7 +58,11 @@ public final class LeaderCall {
             key,
             policy,
             new ConfirmationWaiter(
-                leader.partition(), key.namespaceId(), clock, call.getTimeoutMillis()));
+                leader.partition(),
+                key.namespaceId(),
+                clock,
+                call.getTimeoutMillis(),
+                !call.getIsServerCall()));
     this.initialVersion = findWritableVersion();
   }
 

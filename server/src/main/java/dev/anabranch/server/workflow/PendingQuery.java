@@ -265,12 +265,12 @@ final class PendingQuery {
 
   /** Waits for the snapshot's tip, whose confirmation covers the run's last event. */
   private void awaitConfirmation(WorkflowSnapshot snapshot) {
-    CompletableFuture<Boolean> confirmation =
+    CompletableFuture<Void> confirmation =
         partition
             .getConfirmations()
-            .awaitConfirmed(key.namespaceId(), snapshot.state().getTipId(), MAX_CONFIRMATION_WAIT)
-            .handle((_, failure) -> failure == null);
-    continueAfter(confirmation, this::endConfirmationWait);
+            .awaitConfirmed(key.namespaceId(), snapshot.state().getTipId(), MAX_CONFIRMATION_WAIT);
+    partition.getConfirmations().prioritizeShipping(key.namespaceId(), confirmation);
+    continueAfter(confirmation.handle((_, failure) -> failure == null), this::endConfirmationWait);
   }
 
   private void endConfirmationWait(boolean isConfirmed) {

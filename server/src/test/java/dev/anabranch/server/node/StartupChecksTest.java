@@ -100,10 +100,10 @@ final class StartupChecksTest {
 
   @Test
   void refusesADataDirectoryOfANewerFormat() throws IOException {
-    Files.writeString(directory.resolve("identity.properties"), "format=4");
+    Files.writeString(directory.resolve("identity.properties"), "format=99");
 
     assertThatThrownBy(() -> DataDirectory.openDirectory(createBuilder().build()))
-        .hasMessageContaining("has format: 4");
+        .hasMessageContaining("has format: 99");
   }
 
   @Test

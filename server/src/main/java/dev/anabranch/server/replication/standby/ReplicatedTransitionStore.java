@@ -71,10 +71,13 @@ public final class ReplicatedTransitionStore implements TransitionSink {
 
   @Override
   public StoreResult storeReplicatedTransition(
-      String namespaceId, SerializedTransition serialized) {
+      String namespaceId, SerializedTransition serialized, boolean hasPriority) {
     Transition transition = serialized.message();
     if (unpacedCost >= CATCH_UP_BATCH_COST) {
-      CompletableFuture<Void> permit = store.getPacer().acquirePermit(unpacedCost);
+      CompletableFuture<Void> permit =
+          hasPriority
+              ? store.getPacer().acquirePermit(unpacedCost, Duration.ZERO)
+              : store.getPacer().acquirePermit(unpacedCost);
       unpacedCost = 0;
       // Even with the permit at hand, live requests run between any two batches.
       return new StoreResult.Deferred(permit.thenCompose(_ -> conflictHandler.awaitShortQueue()));

@@ -1,0 +1,48 @@
+package dev.anabranch.server.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The link has a round trip of 40 ms when it is idle, and 1 MiB is in flight. */
+class CongestionWindowTest {
+  private final CongestionWindow window = new CongestionWindow(0);
+  private long nowNanos;
+
+  CongestionWindowTest() {
+    window.addInFlightBytes(1 << 20);
+    recordResponses(/* count= */ 10, /* linkMillis= */ 40, /* processingMillis= */ 0);
+  }
+
+  @Test
+  void shrinksWhileTheLinkHasAQueueAndRecoversAfterwards() {
+    recordResponses(/* count= */ 10, /* linkMillis= */ 1_000, /* processingMillis= */ 0);
+    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MIN_BYTES);
+
+    recordResponses(/* count= */ 120, /* linkMillis= */ 40, /* processingMillis= */ 0);
+    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MAX_BYTES);
+  }
+
+  @Test
+  void ignoresASlowReceiver() {
+    recordResponses(/* count= */ 10, /* linkMillis= */ 40, /* processingMillis= */ 2_000);
+
+    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MAX_BYTES);
+  }
+
+  @Test
+  void recoversWhenTheRoundTripRisesPermanently() {
+    recordResponses(/* count= */ 120, /* linkMillis= */ 600, /* processingMillis= */ 0);
+
+    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MAX_BYTES);
+  }
+
+  private void recordResponses(int count, long linkMillis, long processingMillis) {
+    for (int index = 0; index < count; index++) {
+      long sendNanos = nowNanos;
+      nowNanos += MILLISECONDS.toNanos(linkMillis + processingMillis);
+      window.recordResponse(sendNanos, nowNanos, MILLISECONDS.toNanos(processingMillis));
+    }
+  }
+}
