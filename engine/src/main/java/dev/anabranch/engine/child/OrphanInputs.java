@@ -3,9 +3,12 @@ package dev.anabranch.engine.child;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.SenderRelation;
@@ -81,11 +84,21 @@ public final class OrphanInputs {
     if (!decision.hasOpenRun() || decision.getRun().getRunId().equals(before.getRun().getRunId())) {
       return;
     }
-    for (WorkflowInput signal : signals) {
-      if (isForReplacement(before, signal)) {
-        ReinjectionHandler.deliverLateSignal(decision, signal, List.of());
-      }
-    }
+    signals.forEach(signal -> ReinjectionHandler.deliverLateSignal(decision, signal, List.of()));
+  }
+
+  /**
+   * Returns whether the last run of {@code state} is an orphan that accepted the late {@code
+   * signal} in a stranded tail, which its termination has rolled back. It also goes to the
+   * replacement.
+   */
+  public static boolean hasMissedOrphan(
+      WorkflowState state, WorkflowInput signal, InputOccurrence occurrence) {
+    return hasUnrelatedSender(signal)
+        && Orphans.isClosedOrphan(state)
+        && !StopMarkers.isStoppedAfter(state, signal.getReceipt().getOriginId())
+        && TransitionIds.isAfter(
+            occurrence.getTransitionId(), state.getRun().getLastEventTransitionId());
   }
 
   private static boolean hasUnrelatedSender(WorkflowInput signal) {

@@ -17,6 +17,7 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -51,7 +52,7 @@ public final class MessageReceiver {
    */
   public static MessageReply receiveMessage(
       Decision decision, WorkflowMessage message, InputIndex inputs) {
-    InputReceipt.Builder receipt = createReceipt(message);
+    InputReceipt.Builder receipt = createReceipt(decision, message);
     String inputId = receipt.getInputId();
     return switch (message.getBodyCase()) {
       case CHILD_START ->
@@ -94,7 +95,7 @@ public final class MessageReceiver {
    * it does, re-injection delivers the result.
    */
   public static void recordUnawaitedResult(Decision decision, WorkflowMessage message) {
-    recordRefusal(decision, message.getChildResultEvent(), createReceipt(message));
+    recordRefusal(decision, message.getChildResultEvent(), createReceipt(decision, message));
     Outbox.confirmChildStart(decision, message.getChildMessageId());
   }
 
@@ -104,7 +105,7 @@ public final class MessageReceiver {
    */
   public static void recordRefusedSignal(Decision decision, WorkflowMessage message) {
     if (message.getRequestEvent().hasWorkflowExecutionSignaledEventAttributes()) {
-      recordRefusal(decision, message.getRequestEvent(), createReceipt(message));
+      recordRefusal(decision, message.getRequestEvent(), createReceipt(decision, message));
     }
   }
 
@@ -129,9 +130,13 @@ public final class MessageReceiver {
     return toReply(Outcome.OUTCOME_ACCEPTED);
   }
 
-  private static InputReceipt.Builder createReceipt(WorkflowMessage message) {
+  /** The sender repeats a message whose delivery rolls back, so that is not re-injected. */
+  private static InputReceipt.Builder createReceipt(Decision decision, WorkflowMessage message) {
     InputReceipt.Builder receipt =
-        InputReceipt.newBuilder().setInputId(InputIds.forMessage(message.getId()));
+        InputReceipt.newBuilder()
+            .setInputId(InputIds.forMessage(message.getId()))
+            .setAwaitedConfirmation(
+                decision.getContext().formatVersion() >= FormatVersions.VERSION_4);
     return message.hasChildResultEvent()
         ? receipt.setChildMessageId(message.getChildMessageId())
         : receipt;

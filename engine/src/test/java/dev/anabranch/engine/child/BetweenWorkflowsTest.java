@@ -111,14 +111,11 @@ class BetweenWorkflowsTest {
         "PARENT_CLOSE_POLICY_ABANDON",
         "PARENT_CLOSE_POLICY_REQUEST_CANCEL"
       })
-  void terminatesAndForgetsTheLosersChildWhenTheWinnerCloses(ParentClosePolicy policy) {
+  void terminatesAndForgetsTheLosersChild(ParentClosePolicy policy) {
     TestBranch winner = parent.fork();
     parent.completeTask(startChild("leg", policy));
     parent.deliverMessagesTo(child);
     winner.reinjectFrom(parent);
-    winner.deliverMessagesTo(child);
-    assertThat(child.getRun().hasCloseEvent()).isFalse();
-    winner.completeTask(completeRun("done"));
     winner.deliverMessagesTo(child);
 
     assertThat(child.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);

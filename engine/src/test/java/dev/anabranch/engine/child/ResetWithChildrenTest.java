@@ -118,13 +118,19 @@ class ResetWithChildrenTest {
   void childThatALosingResetStartedIsTerminated() {
     parent.signal("schedules a task");
     parent.completeTask(startChild("other-leg", PARENT_CLOSE_POLICY_ABANDON));
-    parent.confirmMessages();
     parent.signal("schedules another task");
     parent.completeTask();
-    TestBranch winner = parent.fork();
+    int resetEventId = parent.getHistory().size();
+    // The first start fails, so the reset run starts a new child.
     TestBranch otherChild = new TestBranch("other-leg");
-    parent.reset(parent.getHistory().size());
+    otherChild.start(_ -> {});
     parent.deliverMessagesTo(otherChild);
+    parent.confirmMessages();
+    otherChild.terminate();
+    TestBranch winner = parent.fork();
+    parent.reset(resetEventId);
+    parent.deliverMessagesTo(otherChild);
+    assertThat(otherChild.getTasks()).hasSize(1);
 
     winner.reinjectFrom(parent);
     winner.deliverMessagesTo(otherChild);

@@ -8,6 +8,7 @@ import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.child.OrphanInputs;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.run.CloseEvents;
+import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
@@ -74,7 +75,7 @@ final class MessageDelivery {
   }
 
   private CompletableFuture<Void> awaitConfirmedStart() {
-    if (!MessageReceiver.isStop(message)) {
+    if (!MessageReceiver.isStop(message) && !isTerminatingStart()) {
       return completedFuture(null);
     }
     return partition
@@ -93,9 +94,10 @@ final class MessageDelivery {
   private @Nullable TransitionId claimUnconfirmedStart(WorkflowTransaction update) {
     Decision decision = update.getDecision();
     OutboxSender.requireVersion(decision, request.getFailoverVersion());
-    if (!MessageReceiver.isStop(message)
-        || !decision.hasOpenRun()
-        || !MessageReceiver.isTarget(decision, message)) {
+    boolean stopsRun =
+        isTerminatingStart()
+            || (MessageReceiver.isStop(message) && MessageReceiver.isTarget(decision, message));
+    if (!stopsRun || !decision.hasOpenRun() || OutboxSender.isTailArriving(update)) {
       return null;
     }
     TransitionId awaitedId = update.findAwaitedId(decision.getRun().getFirstTransitionId());
@@ -170,6 +172,9 @@ final class MessageDelivery {
       WorkflowTransaction update, Optional<RunState> closedRun) {
     Decision decision = update.getDecision();
 
+    if (OutboxSender.isTailArriving(update)) {
+      return DEFERRAL.toBuilder();
+    }
     if (claimUnconfirmedStart(update) != null) {
       throw new ApiException(
           Code.UNAVAILABLE,
@@ -180,6 +185,8 @@ final class MessageDelivery {
     MessageReply reply = receiveMessage(update, closedRun);
     if (MessageReceiver.isStop(message)) {
       reply = completeStop(update, reply, hadOpenRun, canTailWin);
+    } else if (isTerminatingStart() && decision.hasRecords()) {
+      recordStop(decision);
     }
     boolean isAccepted = reply.getOutcome() == Outcome.OUTCOME_ACCEPTED;
     if (!isAccepted) {
@@ -242,9 +249,17 @@ final class MessageDelivery {
     if (!requiresMarker || decision.getContext().formatVersion() < FormatVersions.VERSION_4) {
       return reply;
     }
+    recordStop(decision);
+    return MessageReply.getDefaultInstance();
+  }
+
+  private static void recordStop(Decision decision) {
     decision.setControlOperation(true);
     StopMarkers.recordStop(decision);
-    return MessageReply.getDefaultInstance();
+  }
+
+  private boolean isTerminatingStart() {
+    return StartHandler.terminatesOpenRun(message.getChildStart().getRequest());
   }
 
   /** Returns whether a stranded tail or a re-injected signal can still supply the target. */

@@ -6,6 +6,7 @@ import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.child.OrphanInputs;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.signal.RefusedSignals;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
@@ -95,8 +96,10 @@ final class OrphanRecovery {
     LateSignals.scanSignals(
         rows,
         snapshot.getBranch(),
-        (signal, _) -> {
-          if (OrphanInputs.isForReplacement(snapshot.state(), signal)) {
+        (signal, occurrence) -> {
+          if (OrphanInputs.isForReplacement(snapshot.state(), signal)
+              || (OrphanInputs.hasMissedOrphan(snapshot.state(), signal, occurrence)
+                  && !wasRefused(rows, signal))) {
             signals.add(signal);
             byteCount[0] += signal.getSerializedSize();
           }
@@ -116,6 +119,11 @@ final class OrphanRecovery {
         .readWorkflow(key)
         .thenCompose(snapshot -> partition.readRows(key, rows -> locateInputs(rows, snapshot)))
         .thenCompose(_ -> recoverPages(tipId));
+  }
+
+  private static boolean wasRefused(WorkflowRows rows, WorkflowInput signal) {
+    return !rows.readInputOccurrences(RefusedSignals.getRefusalId(signal.getReceipt().getInputId()))
+        .isEmpty();
   }
 
   private boolean locateInputs(WorkflowRows rows, WorkflowSnapshot snapshot) {

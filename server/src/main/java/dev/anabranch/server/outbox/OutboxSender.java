@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
@@ -17,6 +18,7 @@ import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.HashMap;
@@ -102,20 +104,30 @@ final class OutboxSender {
     }
   }
 
+  /** Returns whether a write would roll back the rest of a stranded tail that is arriving now. */
+  static boolean isTailArriving(WorkflowTransaction update) {
+    return update.canTailWin() && update.hasPartialTail();
+  }
+
   /** Begins the messages in the outbox that this sender has not begun. */
   void readMessages() {
     trackOperation(
         partition
-            .updateWorkflow(key, update -> claimOutbox(update.getDecision()))
+            .updateWorkflow(key, this::claimOutbox)
             .thenAccept(
                 outbox -> outbox.messages().forEach(each -> beginMessage(each, outbox.tipId()))));
   }
 
-  private ClaimedOutbox claimOutbox(Decision decision) {
+  private ClaimedOutbox claimOutbox(WorkflowTransaction update) {
+    Decision decision = update.getDecision();
     if (failoverVersion == 0) {
       failoverVersion = decision.getFailoverVersion();
     }
     requireVersion(decision, failoverVersion);
+    if (isTailArriving(update)) {
+      isComplete = false;
+      return new ClaimedOutbox(List.of(), TransitionIds.NONE);
+    }
     List<WorkflowMessage> messages = decision.getState().getOutboxList();
     if (!messages.isEmpty()) {
       decision.claimVersion();

@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -208,6 +210,30 @@ class BetweenWorkflowsScenarioTest {
     hold.heal();
     east.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     scenario.finish();
+  }
+
+  @Test
+  void repeatedStartDoesNotReturnAnUnconfirmedResult() {
+    startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
+    startChild();
+    long taskEventId =
+        east.awaitEvents(parentId, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 3).getLast().getEventId();
+    NetworkFault hold = leaders.holdReplicationOf(childId);
+    east.signalWorkflow(childId, "arrived");
+    east.awaitResult(childId);
+
+    // The reset run starts the child again, and gets its result in the reply.
+    east.call(
+        WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+        scenario
+            .getRequests()
+            .createReset(RequestFactory.createExecution(parentId, ""), taskEventId));
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(east.getHistory(parentId, ""))
+        .noneMatch(HistoryEvent::hasChildWorkflowExecutionCompletedEventAttributes);
+    hold.heal();
+    east.awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
   }
 
   /** Starts a workflow that waits for the signal {@code departed} and then runs {@code steps}. */

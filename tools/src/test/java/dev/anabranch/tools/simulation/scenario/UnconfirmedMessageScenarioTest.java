@@ -129,8 +129,9 @@ final class UnconfirmedMessageScenarioTest {
 
   @Test
   void senderLearnsOfItsCancellationOnlyOnceThatCannotRollBack() {
-    NetworkFault hold = leaders.holdReplicationOf(targetId);
     ManualTasks.startWorkflow(scenario, targetId, "target");
+    scenario.runFor(DELIVERY_DELAY);
+    NetworkFault hold = leaders.holdReplicationOf(targetId);
     completeTask(east, "sender", List.of(ManualTasks.createCancellation(targetId)));
     east.awaitEvents(targetId, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED, 1);
     scenario.runFor(DELIVERY_DELAY);
@@ -163,8 +164,8 @@ final class UnconfirmedMessageScenarioTest {
   }
 
   @Test
-  void parentLearnsOfTheCancellationOfItsChildAtOnce() {
-    leaders.holdReplicationOf(targetId);
+  void parentLearnsOfTheCancellationOfItsChildOnlyOnceThatCannotRollBack() {
+    NetworkFault hold = leaders.holdReplicationOf(targetId);
     Command.Builder cancellation = ManualTasks.createCancellation(targetId).toBuilder();
     cancellation
         .getRequestCancelExternalWorkflowExecutionCommandAttributesBuilder()
@@ -172,7 +173,12 @@ final class UnconfirmedMessageScenarioTest {
 
     completeTask(
         east, "sender", List.of(createChildStart(targetId, "child"), cancellation.build()));
+    scenario.runFor(DELIVERY_DELAY);
 
+    assertThat(east.getHistory(senderId, ""))
+        .noneMatch(HistoryEvent::hasExternalWorkflowExecutionCancelRequestedEventAttributes);
+
+    hold.heal();
     east.awaitEvents(
         senderId, EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED, 1);
   }

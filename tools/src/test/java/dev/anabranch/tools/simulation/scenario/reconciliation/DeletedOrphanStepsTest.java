@@ -4,6 +4,7 @@ import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABA
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import io.temporal.api.command.v1.Command;
 import java.time.Duration;
@@ -31,8 +32,10 @@ class DeletedOrphanStepsTest extends PaymentFixture {
         .getStartChildWorkflowExecutionCommandAttributesBuilder()
         .setParentClosePolicy(PARENT_CLOSE_POLICY_ABANDON);
     issueCommand(east, WORKFLOW_ID, start.build(), createCompletion());
-    runChargeIn(east, "payment-1", "x");
-    completeWorkflow(east, "payment-1");
+    // A signal to the orphan would become late, and retain its tombstone.
+    completeWorkflowTask(east, createCharge(1, TextPayloads.encodeText("x")).toBuilder());
+    completeCharge(east, startCharge(east));
+    completeWorkflowTask(east, createCompletion().toBuilder());
     DeclaredLoss.rollBackWorkflow(scenario, "central", WORKFLOW_ID);
     runChargingChild(central, WORKFLOW_ID, "payment-2", "start", "x");
     completeWorkflow(central, WORKFLOW_ID);

@@ -9,7 +9,6 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
-import dev.anabranch.protocol.namespace.ActivityTypeList;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
@@ -328,21 +327,6 @@ class MultiSiteDurabilityTest extends PaymentFixture {
     }
 
     @Test
-    void childStartsOnceTheSettingIsRemoved() {
-      String parentId = startUnconfirmedParent();
-      scenario.runFor(SHORT_OUTAGE);
-
-      updateSettings(
-          scenario,
-          SettingsUpdate.newBuilder()
-              .setMultiSiteActivityTypes(ActivityTypeList.getDefaultInstance())
-              .build());
-      east.getClient().awaitResult(parentId);
-
-      assertThat(countStartedSteps(east)).isOne();
-    }
-
-    @Test
     void signaledWorkflowWaitsForTheSignalCommand() {
       startReplicated(AWAIT_RELEASE, Step.runActivity());
       String senderId = "sender-" + holdSender(index -> "sender-" + index, _ -> WORKFLOW_ID);
@@ -369,8 +353,10 @@ class MultiSiteDurabilityTest extends PaymentFixture {
           .getTriggerImmediatelyBuilder()
           .setScheduledTime(Timestamps.fromSeconds(epochSecond));
 
-      east.getClient().call(WorkflowServiceGrpc.getCreateScheduleMethod(), request.build());
+      var creation = sendCall(east, WorkflowServiceGrpc.getCreateScheduleMethod(), request.build());
+      scenario.runFor(Duration.ofSeconds(1));
 
+      assertThat(creation).isNotDone();
       assertStepWaitsForSender();
     }
 

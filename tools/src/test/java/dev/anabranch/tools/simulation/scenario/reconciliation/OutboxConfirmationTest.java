@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.enums.v1.EventType;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,14 +20,19 @@ class OutboxConfirmationTest extends ThreeSiteFixture {
   void messageStaysInTheOutboxUntilAMajorityHasItsEffect() {
     east.getClient().startWorkflow("receiver", AWAIT_RELEASE);
     startReplicated(new Step.SendSignal("receiver", "scan"));
-    Stream.of("west", "north", "south")
-        .forEach(
-            site -> {
-              holdReplication(east, scenario.getSite(site));
-              holdReplication(central, scenario.getSite(site));
-            });
+    runAfterCommit(
+        () ->
+            scenario.getLedger().getTree("receiver").getWinningTip().getRecords().stream()
+                .anyMatch(record -> record.getInput().getInputId().startsWith("message/")),
+        () ->
+            Stream.of("west", "north", "south")
+                .forEach(
+                    site -> {
+                      holdReplication(east, scenario.getSite(site));
+                      holdReplication(central, scenario.getSite(site));
+                    }));
     east.startWorker();
-    east.getClient().awaitResult(WORKFLOW_ID);
+    east.getClient().awaitEvents("receiver", EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 1);
     scenario.runFor(Duration.ofSeconds(10));
 
     assertThat(countRows(east, PartitionTable.OUTBOX)).isOne();

@@ -12,8 +12,7 @@ import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
-import io.temporal.api.common.v1.Payloads;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import io.temporal.api.enums.v1.EventType;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,17 +34,19 @@ class PurgeCasesTest extends ThreeSiteFixture {
   @Test
   void earlierPurgedChildIsNotFoundAlthoughALaterVersionStartedItAndLost() {
     startParent();
-    NetworkFault eastHold = east.holdReplication();
-    central.holdReplication();
+    strandNextTransition(east, CHILD_ID);
     String childRunId = runChild(east);
-    deleteRun(east, CHILD_ID, childRunId);
     east.getClient().startWorkflow(CHILD_ID, AWAIT_RELEASE);
+    east.getClient().awaitEvents(CHILD_ID, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    strandNextTransition(central, CHILD_ID);
     central.getClient().failOverByForce();
-    assertThat(runChild(central)).isEqualTo(childRunId);
+    assertThat(awaitChild(central)).isEqualTo(childRunId);
     central.killNodes();
-    eastHold.heal();
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario.getNetwork().healAll();
     east.getClient().failOverByForce();
     east.getClient().signalWorkflow(CHILD_ID, "wins");
+    deleteRun(east, CHILD_ID, childRunId);
     trimLogAndAwaitPurge(east);
 
     finishScenario();
@@ -57,11 +58,11 @@ class PurgeCasesTest extends ThreeSiteFixture {
   @Test
   void snapshotTransferHidesTheLostRunsBeforeItsPurgeBoundary() {
     startParent();
-    east.holdReplication();
+    strandNextTransition(east, CHILD_ID);
     String childRunId = runChild(east);
     String lostRunId = east.getClient().startWorkflow(CHILD_ID, AWAIT_RELEASE);
     central.getClient().failOverByForce();
-    runChild(central);
+    awaitChild(central);
     finishScenario();
     west.killNodes();
     deleteRun(central, CHILD_ID, childRunId);
@@ -84,7 +85,7 @@ class PurgeCasesTest extends ThreeSiteFixture {
     NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication());
     String purgedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     sendSignal(east, "purged");
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    PaymentFixture.completeWorkflowTask(east, PaymentFixture.createCompletion().toBuilder());
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     scenario.runFor(Duration.ofSeconds(5));
     central.getClient().failOverByForce();
@@ -138,36 +139,6 @@ class PurgeCasesTest extends ThreeSiteFixture {
     finishScenario();
   }
 
-  @Test
-  void standbyStopsListingADeletedRunThatStartedAndEndedInOneTransition() {
-    String firstRunId = startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    sendSignal(east, "reopens the run");
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    Payloads script = scenario.getScripts().registerScript(List.of(AWAIT_RELEASE));
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
-            scenario
-                .getRequests()
-                .createSignalWithStart(WORKFLOW_ID, script, "starts a third run"));
-    central.getClient().failOverByForce();
-    central.startWorker();
-    sendSignal(central, "release");
-    central.getClient().awaitResult(WORKFLOW_ID);
-    finishScenario();
-    List<String> runIds =
-        List.copyOf(scenario.getLedger().getTree(WORKFLOW_ID).getWinningTip().getRuns().keySet());
-    assertThat(runIds).hasSize(3);
-
-    deleteRun(central, firstRunId);
-    scenario.getSites().forEach(this::awaitPurge);
-    deleteRun(central, runIds.get(1));
-
-    finishScenario();
-    assertThat(west.getClient().listRuns()).hasSize(1);
-  }
-
   private void startParent() {
     startReplicatedWithWorker(AWAIT_RELEASE, new Step.RunChild(List.of()));
     central.startWorker();
@@ -175,6 +146,10 @@ class PurgeCasesTest extends ThreeSiteFixture {
 
   private static String runChild(SimulatedSite site) {
     sendSignal(site, "release");
+    return awaitChild(site);
+  }
+
+  private static String awaitChild(SimulatedSite site) {
     site.getClient().awaitResult(CHILD_ID);
     return site.getClient()
         .describeRun(CHILD_ID, "")

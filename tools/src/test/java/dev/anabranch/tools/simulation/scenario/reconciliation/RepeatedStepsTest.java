@@ -25,6 +25,7 @@ import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
@@ -215,10 +216,10 @@ class RepeatedStepsTest extends PaymentFixture {
 
   @Test
   void equalStepOfTheSameRunIsMatchedBeforeThatOfAnotherRun() {
-    east.holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "central");
     runChargingChild(east, WORKFLOW_ID, "payment", "first start", "x");
     runChargingChild(east, WORKFLOW_ID, "payment", "second start", "x");
-    central.getClient().failOverByForce();
+    DeclaredLoss.declareOtherSitesLost(scenario, "central");
     runChargingChild(central, WORKFLOW_ID, "payment", "second start", "x");
     finishScenario();
 

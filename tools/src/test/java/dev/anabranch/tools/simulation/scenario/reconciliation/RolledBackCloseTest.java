@@ -8,13 +8,13 @@ import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -29,9 +29,12 @@ class RolledBackCloseTest extends ThreeSiteFixture {
 
   @Test
   void rolledBackCloseOfTheParentLeavesItsChildOpen() {
-    startReplicatedChild();
+    startReplicated(AWAIT_RELEASE);
+    PaymentFixture.completeWorkflowTask(east, createChildStartOnOwnQueue());
+    awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
+    scenario.awaitReplication();
     east.holdReplication();
-    deleteRun(east, "");
+    PaymentFixture.completeWorkflowTask(east, PaymentFixture.createCompletion().toBuilder());
     scenario.runFor(DELIVERY_TIME);
 
     central.getClient().failOverByForce();
@@ -58,29 +61,6 @@ class RolledBackCloseTest extends ThreeSiteFixture {
         .isEmpty();
     central.startWorker();
     central.getClient().awaitResult(WORKFLOW_ID);
-  }
-
-  @Test
-  void repeatedStartDoesNotReturnAnUnconfirmedResult() {
-    east.holdReplication();
-    east.startWorker();
-    east.getClient().startWorkflow(WORKFLOW_ID, new Step.RunChild(List.of()), AWAIT_RELEASE);
-    east.getClient().awaitResult(CHILD_ID);
-
-    // The reset run starts the child again, and would get its result in the reply.
-    long taskEventId =
-        awaitEvents(east, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2).getLast().getEventId();
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
-            scenario
-                .getRequests()
-                .createReset(RequestFactory.createExecution(WORKFLOW_ID, ""), taskEventId));
-    scenario.runFor(DELIVERY_TIME);
-
-    assertThat(getEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)).isEmpty();
-    scenario.healFaults();
-    awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
   }
 
   @Test
@@ -169,6 +149,15 @@ class RolledBackCloseTest extends ThreeSiteFixture {
     awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
     isolation.heal();
     scenario.runFor(DELIVERY_TIME);
+  }
+
+  private static Command.Builder createChildStartOnOwnQueue() {
+    Command.Builder start = PaymentFixture.createChildStart(CHILD_ID, "start");
+    start
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .getTaskQueueBuilder()
+        .setName("children");
+    return start;
   }
 
   private void signalChildOnce(SimulatedSite site) {

@@ -46,6 +46,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Three sites of one node each, active at east, and the steps that the failover cases share. */
 abstract class ThreeSiteFixture {
@@ -267,5 +268,30 @@ abstract class ThreeSiteFixture {
             (key, value) ->
                 !PartitionRows.isInTable(key, table) || values.add(ByteString.copyFrom(value)));
     return values;
+  }
+
+  /** Runs {@code task} just after the commit that first satisfies {@code condition}. */
+  void runAfterCommit(BooleanSupplier condition, Runnable task) {
+    scenario.runAfterNextCommit(
+        () -> {
+          if (condition.getAsBoolean()) {
+            task.run();
+          } else {
+            runAfterCommit(condition, task);
+          }
+        });
+  }
+
+  /** Holds the replication of {@code site} from its next transition of {@code workflowId} on. */
+  void strandNextTransition(SimulatedSite site, String workflowId) {
+    long earlierCount = countTransitions(workflowId);
+    runAfterCommit(() -> countTransitions(workflowId) > earlierCount, site::holdReplication);
+  }
+
+  long countTransitions(String workflowId) {
+    return scenario.getLedger().getTrees().stream()
+        .filter(tree -> tree.getWorkflowId().equals(workflowId))
+        .mapToLong(tree -> tree.getTransitions().size())
+        .sum();
   }
 }
