@@ -37,13 +37,15 @@ public final class CancelHandler {
             request.getWorkflowExecution().getRunId(), request.getFirstExecutionRunId());
     if (!Runs.isOpen(run)) {
       recordCancelOfClosedRun(decision, request, run);
-    } else if (isCancelable(run)) {
+      return;
+    }
+    if (isCancelable(run)) {
       deliverCancel(
           decision, createEvent(decision, request), createReceipt(decision, request, run));
-    } else {
-      // A stranded tail must not replace the run with a successor that has not been asked.
-      decision.claimVersion();
     }
+    // A second request covers the signals since the first, and keeps a stranded successor from
+    // winning.
+    StopMarkers.recordStop(decision);
   }
 
   /** Returns whether the start of {@code run} rolled back, and the current run has its chain. */

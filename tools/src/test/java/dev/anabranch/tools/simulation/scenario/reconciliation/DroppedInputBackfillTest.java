@@ -10,7 +10,6 @@ import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,13 +32,7 @@ class DroppedInputBackfillTest extends ThreeSiteFixture {
   }
 
   private void verifyBackfill(boolean hasRecordExpired) {
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
-            scenario.getRequests().createCancel(WORKFLOW_ID));
-    central.getClient().failOverByForce();
+    loseCancellation();
     central.getClient().terminateWorkflow(WORKFLOW_ID);
     finishScenario();
     List<DroppedInput> expectedInputs = listDroppedInputs();

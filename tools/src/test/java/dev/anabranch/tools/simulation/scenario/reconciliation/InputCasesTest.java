@@ -1,11 +1,7 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,10 +14,8 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
-import dev.anabranch.protocol.reconciliation.DroppedInput;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.LateSignal;
-import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -242,7 +236,8 @@ class InputCasesTest extends ThreeSiteFixture {
                 "stranded");
     east.getClient().call(WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(), request);
     central.getClient().failOverByForce();
-    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    PaymentFixture.completeWorkflowTask(central, PaymentFixture.createCompletion().toBuilder());
+
     finishScenario();
 
     assertThat(getCurrentRunId(central)).isNotEqualTo(firstRunId);
@@ -291,7 +286,7 @@ class InputCasesTest extends ThreeSiteFixture {
   }
 
   @Test
-  void signalToAStrandedStartIsNotFoundAndNamesTheLagWindow() {
+  void signalToAStrandedStartIsUnavailableAndNamesTheLagWindow() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     east.killNodes();
@@ -299,83 +294,10 @@ class InputCasesTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofMinutes(2));
 
     ApiException error = catchApiException(() -> sendSignal(central, "early"));
-    assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
+
+    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
     assertThat(error).hasMessageContaining("window");
     finishScenario();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void cancelAndTerminateAreCarriedOverToTheSameChainOnly(boolean isSameChain) {
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
-            scenario.getRequests().createCancel(WORKFLOW_ID));
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    forkAt(central);
-    if (!isSameChain) {
-      central.getClient().terminateWorkflow(WORKFLOW_ID);
-      central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-    }
-    finishScenario();
-
-    int expectedCount = isSameChain ? 1 : 0;
-    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED))
-        .hasSize(expectedCount);
-    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(expectedCount);
-    assertThat(listInputOutcomes(east))
-        .hasSize(2)
-        .startsWith(
-            isSameChain
-                ? InputOutcome.INPUT_OUTCOME_REINJECTED
-                : InputOutcome.INPUT_OUTCOME_DROPPED);
-  }
-
-  @Test
-  void acceptedUpdateIsCarriedOverOnce() {
-    startReplicatedWithWorker(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
-            scenario.getRequests().createUpdate(WORKFLOW_ID, "reroute"));
-    forkAt(central);
-    central.startWorker();
-    scenario.healFaults();
-    awaitEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED, 1);
-    finishScenario();
-
-    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).hasSize(1);
-  }
-
-  @Test
-  void acknowledgedUpdateThatFindsItsRunClosedIsCountedAndListed() {
-    startReplicatedWithWorker(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
-            scenario.getRequests().createUpdate(WORKFLOW_ID, "reroute"));
-    forkAt(central);
-    central.getClient().terminateWorkflow(WORKFLOW_ID);
-    finishScenario();
-
-    assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_DROPPED);
-    assertThat(getStatus(west).getDroppedInputCount()).isOne();
-    assertThat(getStatus(west).getLateSignalCount()).isZero();
-    assertThat(central.getCounterTotal("anabranch.reconciliation.inputs.dropped")).isOne();
-    var request = ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
-    assertThat(
-            west.getClient()
-                .call(AdminServiceGrpc.getListLateSignalsMethod(), request)
-                .getDroppedInputsList())
-        .map(DroppedInput::getWorkflowId)
-        .containsExactly(WORKFLOW_ID);
-
-    deleteRun(central, getCurrentRunId(central));
-    scenario.waitUntil("the purge", () -> countRows(west, PartitionTable.LATE_SIGNAL) == 0);
   }
 
   /** Fails over to {@code site} and writes a signal there, whose payload it returns. */

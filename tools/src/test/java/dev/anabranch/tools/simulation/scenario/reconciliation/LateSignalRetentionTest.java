@@ -11,6 +11,7 @@ import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -76,16 +77,32 @@ class LateSignalRetentionTest extends RetentionFixture {
     assertThat(getSignals(west)).containsExactly(signal);
   }
 
+  @Test
+  void snapshotCarriesAStopMarkerWithoutARun() {
+    east.holdReplication();
+    var signal =
+        scenario
+            .getRequests()
+            .createSignalWithStart(WORKFLOW_ID, Payloads.getDefaultInstance(), "note");
+    east.getClient().call(WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(), signal);
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.killNodes();
+    fallBehindTheLog();
+
+    finishScenario();
+
+    assertThat(central.getCounterTotal("anabranch.replication.snapshot.transfers")).isPositive();
+    assertThat(listLateSignalIds(east)).containsExactly(InputIds.forSignal(signal.getRequestId()));
+    east.getClient().failOverGracefully();
+    deliverSignal(east, signal.getRequestId());
+    assertThat(getSignals(east)).containsExactly(signal.getRequestId());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportHasAGapOnceADroppedInputIsFreed(boolean isDeletedFirst) {
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
-            scenario.getRequests().createCancel(WORKFLOW_ID));
-    central.getClient().failOverByForce();
+    loseCancellation();
     central.getClient().terminateWorkflow(WORKFLOW_ID);
     if (isDeletedFirst) {
       deleteRun(central, "");

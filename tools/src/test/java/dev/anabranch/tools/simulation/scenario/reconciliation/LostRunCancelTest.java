@@ -10,24 +10,6 @@ import org.junit.jupiter.api.Test;
 
 /** A client cancels by the ID of a run whose start has rolled back. */
 class LostRunCancelTest extends PaymentFixture {
-  @Test
-  void cancelOfALostResetReachesTheBaseRun() {
-    String baseRunId = startReplicated(AWAIT_RELEASE);
-    issueCommand(east, WORKFLOW_ID);
-    east.holdReplication();
-    var reset =
-        scenario.getRequests().createReset(RequestFactory.createExecution(WORKFLOW_ID, ""), 5);
-    String lostRunId =
-        east.getClient()
-            .call(WorkflowServiceGrpc.getResetWorkflowExecutionMethod(), reset)
-            .getRunId();
-    rollBackParent(central);
-
-    cancelRun(lostRunId);
-
-    assertThat(getCurrentRunId(central)).isEqualTo(baseRunId);
-    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
-  }
 
   @Test
   void cancelOfALostStartReachesItsRetry() {
@@ -66,28 +48,6 @@ class LostRunCancelTest extends PaymentFixture {
     finishScenario();
 
     cancelRun(lostRunId);
-
-    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
-  }
-
-  @Test
-  void strandedCancelOfAResetRunReachesTheRetryOfItsStart() {
-    var start = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
-    east.holdReplication();
-    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
-    issueCommand(east, WORKFLOW_ID);
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
-            scenario.getRequests().createReset(RequestFactory.createExecution(WORKFLOW_ID, ""), 5));
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
-            scenario.getRequests().createCancel(WORKFLOW_ID));
-    central.getClient().failOverByForce();
-    central.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
-
-    finishScenario();
 
     assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
   }

@@ -17,6 +17,7 @@ import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
@@ -27,6 +28,7 @@ import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
@@ -160,15 +162,32 @@ abstract class ThreeSiteFixture {
         .toList();
   }
 
-  static List<String> listLateSignalIds(SimulatedSite site) {
+  static ListLateSignalsResponse readUndeliveredInputs(SimulatedSite site) {
     var request = ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
-    return site
-        .getClient()
-        .call(AdminServiceGrpc.getListLateSignalsMethod(), request)
-        .getSignalsList()
-        .stream()
+    return site.getClient().call(AdminServiceGrpc.getListLateSignalsMethod(), request);
+  }
+
+  static List<String> listLateSignalIds(SimulatedSite site) {
+    return readUndeliveredInputs(site).getSignalsList().stream()
         .map(signal -> signal.getInput().getReceipt().getInputId())
         .toList();
+  }
+
+  void cancelWorkflow(SimulatedSite site) {
+    site.getClient()
+        .call(
+            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+            scenario.getRequests().createCancel(WORKFLOW_ID));
+  }
+
+  /**
+   * Starts the workflow, and makes central active without a cancellation that east acknowledged.
+   */
+  void loseCancellation() {
+    startReplicated(AWAIT_RELEASE);
+    DeclaredLoss.holdReplicationTo(scenario, central.getName());
+    cancelWorkflow(east);
+    DeclaredLoss.declareOtherSitesLost(scenario, central.getName());
   }
 
   static void deliverSignal(SimulatedSite site, String requestId) {

@@ -2,17 +2,15 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
 
 import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Commands;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.EventType;
-import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -21,39 +19,20 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 
 /** An idle, replicated workflow whose further transitions at east are stranded. */
-abstract class HeldInputFixture extends PaymentFixture {
-  static final EventType UPDATE = EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
+abstract class StrandedTailFixture extends PaymentFixture {
+
   static final EventType SIGNAL = EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
   static final EventType RESULT = EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
   static final Command CHARGE = createCharge(1, TextPayloads.encodeText("x"));
+
+  NetworkFault tailHold;
 
   @BeforeEach
   void startWorkflow() {
     startReplicated(AWAIT_RELEASE);
     completeTask(east, pollWorkflowTask(east));
     scenario.awaitReplication();
-    east.holdReplication();
-  }
-
-  /** Sends an update to east, and accepts it in a task with {@code commands}. */
-  UpdateRef runUpdate(Command... commands) {
-    var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "ship").toBuilder();
-    request
-        .getWaitPolicyBuilder()
-        .setLifecycleStage(
-            UpdateWorkflowExecutionLifecycleStage
-                .UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED);
-    var update =
-        east.getClient()
-            .getChannel()
-            .call(
-                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
-                request.build(),
-                Duration.ofSeconds(10));
-    scenario.runFor(Duration.ofMillis(100));
-    completeTask(east, pollWorkflowTask(east), commands);
-    scenario.waitUntil("the acceptance", update::isDone);
-    return update.join().getUpdateRef();
+    tailHold = east.holdReplication();
   }
 
   void forkAtCentral() {
@@ -91,7 +70,7 @@ abstract class HeldInputFixture extends PaymentFixture {
   static List<EventType> listInputsAndResults(SimulatedSite site) {
     return site.getClient().getHistory(WORKFLOW_ID, "").stream()
         .map(HistoryEvent::getEventType)
-        .filter(List.of(UPDATE, SIGNAL, RESULT)::contains)
+        .filter(List.of(SIGNAL, RESULT)::contains)
         .toList();
   }
 }
