@@ -16,6 +16,7 @@ import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,10 @@ public final class LostInputs {
   /** Returns the inputs of {@code transition}, and its control operation if that has no receipt. */
   public static List<WorkflowInput> listInputs(Transition transition) {
     List<WorkflowInput> inputs = new ArrayList<>(Transitions.getInputs(transition));
-    // A reset can change the override. Any other receipt names the cause of the transition.
-    if (inputs.stream().allMatch(input -> InputIds.isOverride(input.getReceipt().getInputId()))) {
-      WorkflowInput.Builder operation = findOperation(transition);
-      if (operation != null) {
-        operation.getReceiptBuilder().setOriginId(transition.getId());
-        inputs.addFirst(operation.build());
-      }
+    WorkflowInput.Builder operation = findOperation(transition);
+    if (operation != null) {
+      operation.getReceiptBuilder().setOriginId(transition.getId());
+      inputs.addFirst(operation.build());
     }
     if (transition.getConfirmation() == Confirmation.CONFIRMATION_AWAITED) {
       inputs.replaceAll(
@@ -46,7 +44,17 @@ public final class LostInputs {
     return inputs;
   }
 
+  /** Returns the input ID of the control operation of {@code transition}, if it has no receipt. */
+  public static Optional<String> findOperationId(Transition transition) {
+    return Optional.ofNullable(findOperation(transition))
+        .map(input -> input.getReceipt().getInputId());
+  }
+
   private static WorkflowInput.@Nullable Builder findOperation(Transition transition) {
+    // A reset can change the override. Any other receipt names the cause of the transition.
+    if (!Transitions.getInputIds(transition).stream().allMatch(InputIds::isOverride)) {
+      return null;
+    }
     // Before format version 4, only a termination tells a client's start or deletion from others.
     HistoryEvent termination =
         findEvent(transition, HistoryEvent::hasWorkflowExecutionTerminatedEventAttributes);

@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
@@ -91,15 +93,21 @@ public final class InputLookup {
     return inputId -> selectOccurrence(rows.readInputOccurrences(inputId), winner);
   }
 
-  /** Returns the last of {@code occurrences} that is on {@code branch}. */
+  /**
+   * Returns the last of {@code occurrences} that is on {@code branch}. The row of one that is
+   * unique in its version precedes the version's other rows, even those of earlier transitions.
+   */
   public static @Nullable InputOccurrence selectOccurrence(
       List<InputOccurrence> occurrences, Branch branch) {
-    for (InputOccurrence occurrence : occurrences.reversed()) {
-      if (branch.contains(occurrence.getTransitionId())) {
-        return occurrence;
+    InputOccurrence last = null;
+    for (InputOccurrence occurrence : occurrences) {
+      TransitionId id = occurrence.getTransitionId();
+      if (branch.contains(id)
+          && (last == null || !TransitionIds.isAfter(last.getTransitionId(), id))) {
+        last = occurrence;
       }
     }
-    return null;
+    return last;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
@@ -261,7 +262,17 @@ public final class WorkflowWriter {
     }
     writeDetachedChildren(entry, transition);
     writeCallResults(entry, transition);
+    if (entry.getHead().getHasRepeatableInputs() && entry.getTree().getSegments().size() > 1) {
+      LostInputs.findOperationId(transition).ifPresent(id -> writeOperation(entry, transition, id));
+    }
     transitionListener.accept(entry.getKey(), transition);
+  }
+
+  /** Lets the retry of an operation without a receipt supersede its dropped attempt. */
+  private void writeOperation(WorkflowEntry entry, Transition transition, String inputId) {
+    writeInputOccurrence(
+        entry, inputId, InputOccurrence.newBuilder().setTransitionId(transition.getId()).build());
+    heads.writeHead(entry);
   }
 
   private void writeDetachedChildren(WorkflowEntry entry, Transition transition) {

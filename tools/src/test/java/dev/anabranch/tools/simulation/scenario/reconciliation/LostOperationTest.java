@@ -82,6 +82,22 @@ class LostOperationTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "RESET", "REPLACING_START", "REPLACING_SIGNAL_WITH_START"})
+  void secondRetryOfADiscardedOperationHasNoEffect(Operation operation) {
+    Deployment sites = new Deployment(operation, FormatVersions.CURRENT);
+    sites.strandOperation();
+    sites.rollBackParent(sites.central);
+    assertThat(sites.tryOperation(sites.central)).isTrue();
+    sites.west.getClient().failOverGracefully();
+    List<HistoryEvent> expectedHistory = sites.readHistory();
+
+    assertThat(sites.tryOperation(sites.west)).isTrue();
+
+    sites.finishScenario();
+    assertThat(sites.readHistory()).isEqualTo(expectedHistory);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"UPDATE", "CANCEL", "TERMINATE", "REPLACING_SIGNAL_WITH_START"})
   void strandedAttemptSparesAResetThatFollowedItsRetry(Operation operation) {
     Deployment sites = new Deployment(operation, FormatVersions.CURRENT);
