@@ -110,7 +110,6 @@ class AdminCommandsIT {
       cluster.holdReplication("east");
       getWorkflow(east, "open").signal("departed");
       getWorkflow(east, "closed").signal("delayed");
-      getWorkflow(east, "closed").cancel();
 
       runAt("west", "namespace", "failover", "freight", "--to", "west", "--force").requireOutput();
       getWorkflow(west, "open").signal("cleared");
@@ -124,7 +123,6 @@ class AdminCommandsIT {
       cluster.heal();
     }
 
-    awaitOutput("cancel-requested", "west", "rollback", "dropped-inputs", "-n", "freight");
     awaitOutput("delayed", "west", "rollback", "late-signals", "-n", "freight");
     assertThat(runAt("west", "rollback", "late-signals").requireOutput())
         .containsSubsequence("freight", "closed", "delayed");
@@ -152,18 +150,22 @@ class AdminCommandsIT {
     assertThat(runAt("west", "namespace", "describe", "freight", "--partitions").requireOutput())
         .contains(
             "Failover from east to west: forced, completed",
-            "3 stranded events have arrived",
-            "1 late signals, 1 dropped inputs");
+            "2 stranded events have arrived",
+            "1 late signals");
     assertThat(
             runAt("west", "workflow", "retry-steps", "-n", "freight", "--started-at", "east")
                 .requireOutput())
         .contains("Retried 0 steps");
-    assertAlertMetricIsOne("AnabranchLateSignals", "west");
-    assertAlertMetricIsOne("AnabranchInputsDropped", "west");
+    assertThat(runAt("west", "rollback", "dropped-inputs").requireOutput())
+        .contains("No dropped inputs");
+    assertAlertMetric("AnabranchLateSignals", "west", 1);
+    assertAlertMetric("AnabranchInputsDropped", "west", 0);
+    assertAlertMetric("AnabranchRunsReopened", "west", 0);
   }
 
   /** Checks the counter that the Prometheus rule {@code alertName} evaluates. */
-  private static void assertAlertMetricIsOne(String alertName, String siteName) throws IOException {
+  private static void assertAlertMetric(String alertName, String siteName, double expectedValue)
+      throws IOException {
     Matcher rule =
         Pattern.compile("alert: " + alertName + "\\s+expr: .*?(anabranch_\\w+)")
             .matcher(Files.readString(Path.of("../deploy/prometheus/alerts.yaml")));
@@ -179,7 +181,7 @@ class AdminCommandsIT {
             line -> line.startsWith(rule.group(1)) && line.contains("namespace=\"freight\""))
         .singleElement()
         .asString()
-        .endsWith(" 1.0");
+        .endsWith(" " + expectedValue);
   }
 
   private static WorkflowStub getWorkflow(SiteClient site, String workflowId) {

@@ -11,7 +11,6 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
@@ -59,9 +58,9 @@ public final class AttemptOutcomeSearch {
     return isReportStored;
   }
 
-  /** Has an empty name unless the report is saved as the step's outcome. */
-  public ActivityType getActivityType() {
-    return ActivityType.newBuilder().setName(receipt.getActivityType()).build();
+  /** Returns the default instance unless the report is saved as the step's outcome. */
+  public StepReceipt getReceipt() {
+    return receipt;
   }
 
   /** Returns the transition that first saved the report as the step's outcome, or else no ID. */

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
@@ -140,6 +141,15 @@ public final class WorkflowTransaction {
     if (entry.hasSalvageableSteps()) {
       SalvageHandler.salvageSteps(decision, entry.getLostSteps());
     }
+  }
+
+  /** Returns whether a lost outcome of the step is stored, and the open run can still use it. */
+  public boolean canSalvageStep(long stepKey) {
+    CompletedStep step = entry.getSalvageableStepsByKey().get(stepKey);
+    return step != null
+        && decision.hasOpenRun()
+        && (step.getReceipt().hasInputKey()
+            || step.getRunId().equals(decision.getRun().getRunId()));
   }
 
   /**

@@ -13,10 +13,12 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
@@ -36,7 +38,7 @@ import java.util.function.Function;
 
 /** Serves workers' reports on activities. */
 final class ActivityHandlers {
-  private record StoredReport(ActivityType activityType, boolean isOnWinner) {}
+  private record StoredReport(StepReceipt receipt, boolean isOnWinner) {}
 
   private ActivityHandlers() {}
 
@@ -125,13 +127,13 @@ final class ActivityHandlers {
     Branch winner = snapshot.getBranch();
     AttemptOutcomeSearch onWinner = searchOutcome(rows, winner, token, report);
     if (onWinner.isReportStored()) {
-      return Optional.of(new StoredReport(onWinner.getActivityType(), /* isOnWinner= */ true));
+      return Optional.of(new StoredReport(onWinner.getReceipt(), /* isOnWinner= */ true));
     }
     return snapshot.tree().getLosingBranches().stream()
         .filter(loser -> loser.contains(token.getStartTransitionId()))
         .map(loser -> searchOutcome(rows, loser, token, report))
         .filter(search -> !TransitionIds.isNone(search.getOriginId()))
-        .map(search -> new StoredReport(search.getActivityType(), isSalvaged(rows, winner, search)))
+        .flatMap(search -> findUse(rows, winner, search).stream())
         .max(Comparator.comparing(StoredReport::isOnWinner));
   }
 
@@ -143,22 +145,30 @@ final class ActivityHandlers {
     return search;
   }
 
-  private static boolean isSalvaged(WorkflowRows rows, Branch winner, AttemptOutcomeSearch search) {
-
+  /** The result is empty if {@code winner} has another outcome of the step. */
+  private static Optional<StoredReport> findUse(
+      WorkflowRows rows, Branch winner, AttemptOutcomeSearch search) {
     var isSalvaged = new AtomicBoolean();
+    var hasOutcome = new AtomicBoolean();
+    long stepKey = search.getReceipt().getStepKey();
     rows.scanTransitions(
         winner.getRangesAfter(search.getOriginId()),
         transition -> {
           isSalvaged.set(search.isSalvagedBy(transition));
-          return !isSalvaged.get();
+          hasOutcome.set(
+              Transitions.getCompletedSteps(transition).stream()
+                  .anyMatch(step -> step.getReceipt().getStepKey() == stepKey));
+          return !isSalvaged.get() && !hasOutcome.get();
         });
-    return isSalvaged.get();
+    return hasOutcome.get() && !isSalvaged.get()
+        ? Optional.empty()
+        : Optional.of(new StoredReport(search.getReceipt(), isSalvaged.get()));
   }
 
   /**
    * The acknowledgement needs what the first one needed: a branch that wins, and confirmation. An
-   * outcome that only a losing branch has can still be salvaged, and counts unless it must never
-   * roll back.
+   * outcome that only a losing branch has counts while the winner can salvage it, unless it must
+   * never roll back.
    */
   private static CompletableFuture<Boolean> claimBranch(
       LeaderCall call, TransitionId tipId, StoredReport stored, Throwable refusal) {
@@ -169,7 +179,11 @@ final class ActivityHandlers {
             throw new ApiException(Code.UNAVAILABLE, "The winning branch changed during the call.");
           }
           NamespaceSettings settings = update.getDecision().getContext().settings();
-          if (!stored.isOnWinner() && MultiSiteSteps.isMultiSite(settings, stored.activityType())) {
+          if (!stored.isOnWinner()
+              && (MultiSiteSteps.isMultiSite(
+                      settings,
+                      ActivityType.newBuilder().setName(stored.receipt().getActivityType()).build())
+                  || !update.canSalvageStep(stored.receipt().getStepKey()))) {
             throw ApiException.fromFailure(refusal);
           }
           update.getDecision().claimVersion();

@@ -13,6 +13,8 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps and retried requests that several losing branches contain. */
 class RepeatedForkTest extends StrandedTailFixture {
@@ -64,6 +66,24 @@ class RepeatedForkTest extends StrandedTailFixture {
 
     completeTask(central, pollWorkflowTask(central), CHARGE);
     assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"other result", "closed run", "multi-site step"})
+  void retryOfALostResultIsRefusedIfItCannotStand(String cause) {
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    completeCharge(east, charge);
+    forkAtCentral();
+    switch (cause) {
+      case "other result" -> runCharge(central, "x");
+      case "closed run" -> central.getClient().terminateWorkflow(WORKFLOW_ID);
+      default -> markSteps(ACTIVITY_TYPE);
+    }
+    finishScenario();
+
+    assertThat(catchApiException(() -> reportResult(charge, "x@east")).getCode())
+        .isEqualTo(Code.NOT_FOUND);
   }
 
   @Test
