@@ -83,7 +83,7 @@ final class AdmissionController {
     if (priority == CallPriority.START) {
       overloadDetector.checkStart(namespace.getId(), expectedQueues);
     }
-    if (WAKING_REQUEST_PARSERS.contains(method.requestParser())) {
+    if (WAKING_REQUEST_PARSERS.contains(method.requestParser()) && !method.isRepeatOnly()) {
       overloadDetector.checkSignal(namespace.getId());
     }
     int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);
@@ -93,7 +93,7 @@ final class AdmissionController {
     } else {
       checkCapacity(priority, limits, workflowIndex);
     }
-    if (!isServerCall || !method.kind().isRead()) {
+    if (!method.isRepeatOnly() && (!isServerCall || !method.kind().isRead())) {
       limits.checkRate(namespace, priority, clock.getMonotonicNanos());
     }
     IntConsumer addCalls =

@@ -30,7 +30,7 @@ enum CallPriority {
   }
 
   static CallPriority forMethod(WorkflowMethod<?, ?> method) {
-    if (START_REQUEST_PARSERS.contains(method.requestParser())) {
+    if (START_REQUEST_PARSERS.contains(method.requestParser()) && !method.isRepeatOnly()) {
       return START;
     }
     return method.isTaskResult() ? TASK_RESULT : CLIENT;

@@ -1,5 +1,6 @@
 package dev.anabranch.server.update;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.request.RequestReceipts;
@@ -37,8 +38,11 @@ final class UpdateAdmission {
   private final @Nullable StartWorkflowExecutionRequest start;
   private final String updateId;
   private final String receiptKey;
+  private final boolean isRepeatOnly;
 
   private sealed interface Attempt {}
+
+  private record NotStored() implements Attempt {}
 
   private record LookupRequired(List<String> keys) implements Attempt {}
 
@@ -55,7 +59,8 @@ final class UpdateAdmission {
   UpdateAdmission(
       LeaderCall call,
       UpdateWorkflowExecutionRequest request,
-      @Nullable StartWorkflowExecutionRequest start) {
+      @Nullable StartWorkflowExecutionRequest start, boolean isRepeatOnly) {
+    this.isRepeatOnly = isRepeatOnly;
     this.call = call;
     this.request = request;
     this.start = start;
@@ -66,8 +71,10 @@ final class UpdateAdmission {
             : InputIds.forUpdateWithStart(start.getRequestId(), updateId);
   }
 
-  CompletableFuture<Location> admitUpdate() {
-    return attemptAdmission(canHaveReceipt() ? List.of(receiptKey) : List.of());
+  /** Continues with {@code waiter}, or with {@code emptyResponse} if a required repeat is none. */
+  <R> CompletableFuture<R> admitUpdate(R emptyResponse, Function<Location, CompletableFuture<R>> waiter) {
+    return attemptAdmission(canHaveReceipt() ? List.of(receiptKey) : List.of())
+        .thenCompose(attempt -> attempt instanceof Location location ? waiter.apply(location) : completedFuture(emptyResponse));
   }
 
   private boolean canHaveReceipt() {
@@ -75,14 +82,9 @@ final class UpdateAdmission {
   }
 
   /** Most keys depend on the state. The head's hashes usually show that those have no row. */
-  private CompletableFuture<Location> attemptAdmission(List<String> keys) {
+  private CompletableFuture<Attempt> attemptAdmission(List<String> keys) {
     return call.updateWorkflow(keys, this::decideAttempt)
-        .thenCompose(
-            attempt ->
-                switch (attempt) {
-                  case Location location -> completedFuture(location);
-                  case LookupRequired lookup -> attemptAdmission(lookup.keys());
-                });
+        .thenCompose(attempt -> attempt instanceof LookupRequired lookup ? attemptAdmission(lookup.keys()) : completedFuture(attempt));
   }
 
   private Attempt decideAttempt(WorkflowTransaction update) {
@@ -101,7 +103,7 @@ final class UpdateAdmission {
         : new LookupRequired(keys);
   }
 
-  private Location locateUpdate(
+  private Attempt locateUpdate(
       Decision decision, @Nullable RequestResult receipt, InputIndex table) {
     UpdateDelivery accepted =
         receipt == null
@@ -119,9 +121,11 @@ final class UpdateAdmission {
         isForChainOf(run) && !Updates.hasUpdate(run, updateId)
             ? UpdateIndex.findDelivery(run, updateId, table)
             : null;
-    StartResult result =
-        delivery == null
-            ? admitToCurrentRun(decision, isRepeat)
+    boolean isStored = isRepeat || delivery != null || (Updates.hasUpdate(run, updateId) && canJoinUpdate(run, isRepeat));
+    if (isRepeatOnly && !isStored) {
+      return new NotStored();
+    }
+    StartResult result = delivery == null ? admitToCurrentRun(decision, isRepeat)
             : StartResult.fromRun(run, hasStartedChain(run));
     String originRunId =
         delivery == null

@@ -1,5 +1,8 @@
 package dev.anabranch.server.update;
 
+import com.google.protobuf.Message;
+import dev.anabranch.server.workflow.WorkflowEndpoint;
+import java.util.List;
 import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -46,7 +49,7 @@ import java.util.function.Predicate;
 /** Registers the update calls, and validates them before they travel to the partition leader. */
 public final class UpdateCalls {
   private static final Duration MAX_WAIT = Duration.ofSeconds(20);
-  private static final int MAX_ADMITTED_COUNT = 100_000;
+  
   private static final WorkflowMethod<
           UpdateWorkflowExecutionRequest, UpdateWorkflowExecutionResponse>
       UPDATE =
@@ -82,13 +85,6 @@ public final class UpdateCalls {
   private final WorkflowRouter router;
   private final NodeClock clock;
 
-  /**
-   * Hashes of the updates that this node has admitted, and has not seen reach their wait stage.
-   * SDKs repeat those. The value is true once a reply has shown that the update is stored.
-   */
-  private final Map<Long, Boolean> admittedUpdates =
-      Collections.synchronizedMap(BoundedMap.createFifoMap(MAX_ADMITTED_COUNT));
-
   private UpdateCalls(WorkflowRouter router, NodeClock clock) {
     this.clock = clock;
     this.router = router;
@@ -104,9 +100,14 @@ public final class UpdateCalls {
         WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod(), calls::pollUpdate);
     dispatcher.register(
         WorkflowServiceGrpc.getExecuteMultiOperationMethod(), calls::updateWithStart);
-    workflowApi.getEndpoint().register(UPDATE, UpdateHandlers::updateWorkflow);
-    workflowApi.getEndpoint().register(POLL_UPDATE, UpdateHandlers::pollUpdate);
-    workflowApi.getEndpoint().register(UPDATE_WITH_START, UpdateHandlers::updateWithStart);
+    WorkflowEndpoint endpoint = workflowApi.getEndpoint();
+    endpoint.register(POLL_UPDATE, UpdateHandlers::pollUpdate);
+    for (var method : List.of(UPDATE, UPDATE.toRepeatOnly())) {
+      endpoint.register(method, new UpdateHandlers(method.isRepeatOnly())::updateWorkflow);
+    }
+    for (var method : List.of(UPDATE_WITH_START, UPDATE_WITH_START.toRepeatOnly())) {
+      endpoint.register(method, new UpdateHandlers(method.isRepeatOnly())::updateWithStart);
+    }
   }
 
   private CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
@@ -115,11 +116,9 @@ public final class UpdateCalls {
         router.resolveWorkflow(
             request.getNamespace(), request.getWorkflowExecution().getWorkflowId());
     UpdateWorkflowExecutionRequest normalized = normalizeUpdate(request);
-    return sendUpdate(
-        hashUpdate(key, normalized),
-        context,
-        (callContext, _) -> router.callWorkflow(UPDATE, key, normalized, callContext),
-        response -> hasReachedStage(response.getStageValue(), normalized.getWaitPolicy()));
+    Function<CallContext, CompletableFuture<UpdateWorkflowExecutionResponse>> call =
+        callContext -> router.callWorkflow(UPDATE, key, normalized, callContext);
+    return awaitStage(context, callContext -> sendUpdate(UPDATE, key, normalized, callContext, call), response -> hasReachedStage(response.getStageValue(), normalized.getWaitPolicy()));
   }
 
   private CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(
@@ -156,56 +155,49 @@ public final class UpdateCalls {
         normalized.getOperations(1).getUpdateWorkflow();
     WaitPolicy policy = normalizedUpdate.getWaitPolicy();
     QueueKey queue = QueueKey.forWorkflowTasks(key.namespaceId(), start.getTaskQueue().getName());
-    return sendUpdate(
-        hashUpdate(key, normalizedUpdate),
-        context,
-        // A repeat adds no task to the backlog, which is what delays its update.
-        (callContext, isAdmitted) ->
-            isAdmitted
-                ? router.callWorkflow(UPDATE_WITH_START, key, normalized.build(), callContext)
-                : router.sendStart(UPDATE_WITH_START, key, normalized.build(), callContext, queue),
-        response ->
+    ExecuteMultiOperationRequest operations = normalized.build();
+    Function<CallContext, CompletableFuture<ExecuteMultiOperationResponse>> call =
+        callContext -> router.sendStart(UPDATE_WITH_START, key, operations, callContext, queue);
+    return awaitStage(context, callContext -> sendUpdate(UPDATE_WITH_START, key, operations, callContext, call), response ->
             hasReachedStage(response.getResponses(1).getUpdateWorkflow().getStageValue(), policy));
   }
 
-  /** Passes to {@code call} whether an earlier call at this node has admitted the update. */
-  private <R> CompletableFuture<R> sendUpdate(
-      long keyHash,
-      CallContext context,
-      BiFunction<CallContext, Boolean, CompletableFuture<R>> call,
-      Predicate<R> hasReachedStage) {
-    return awaitStage(
-        context,
-        callContext ->
-            (admittedUpdates.containsKey(keyHash)
-                    ? repeatCall(callContext, repeatContext -> call.apply(repeatContext, true))
-                    : recordAdmission(keyHash, call.apply(callContext, false)))
-                .thenApply(
-                    response -> {
-                      admittedUpdates.remove(keyHash);
-                      if (!hasReachedStage.test(response)) {
-                        admittedUpdates.put(keyHash, true);
-                      }
-                      return response;
-                    }),
-        hasReachedStage);
+  /**
+   * Runs {@code call}. A refusal for load denies an effect, and SDKs repeat an update until it
+   * reaches its stage. So the refusal stands only if the workflow lacks {@code request}.
+   */
+  private <Q extends Message, R extends Message> CompletableFuture<R> sendUpdate(
+      WorkflowMethod<Q, R> method, WorkflowKey key, Q request, CallContext context,
+      Function<CallContext, CompletableFuture<R>> call) {
+    return completedFuture(context)
+        .thenCompose(call)
+        .exceptionallyCompose(
+            failure -> {
+              ApiException refusal = ApiException.fromFailure(failure);
+              if (refusal.getCode() != Code.RESOURCE_EXHAUSTED) {
+                throw refusal;
+              }
+              return completedFuture(method.toRepeatOnly())
+                  .thenCompose(repeat -> router.callWorkflow(repeat, key, request, context))
+                  .exceptionally(UpdateCalls::reportFailedLookup)
+                  .thenApply(
+                      response -> {
+                        if (response.getSerializedSize() == 0) {
+                          throw refusal;
+                        }
+                        return response;
+                      });
+            });
   }
 
-  /**
-   * Records the update before {@code firstCall} ends, because a client that loses its connection
-   * repeats the call at once. Only a failure that excludes an effect removes the record.
-   */
-  private <R> CompletableFuture<R> recordAdmission(long keyHash, CompletableFuture<R> firstCall) {
-    admittedUpdates.putIfAbsent(keyHash, false);
-    return firstCall.exceptionallyCompose(
-        failure -> {
-          Code code = ApiException.fromFailure(failure).getCode();
-          if (code != Code.UNAVAILABLE && code != Code.INTERNAL) {
-            admittedUpdates.remove(keyHash, false);
-          }
-          return CompletableFuture.failedFuture(failure);
-        });
+  /** The lookup can exceed a limit too, and a site of release 0.3.0 lacks its method. */
+  private static <R> R reportFailedLookup(Throwable failure) {
+    ApiException error = ApiException.fromFailure(failure);
+    throw error.getCode() == Code.RESOURCE_EXHAUSTED || error.getCode() == Code.UNIMPLEMENTED
+        ? new ApiException(Code.UNAVAILABLE, error.getStatus().getMessage())
+        : error;
   }
+
 
   /**
    * Runs the idempotent {@code call}. A long poll returns shortly before the deadline, and SDKs
@@ -225,7 +217,7 @@ public final class UpdateCalls {
             response ->
                 hasReachedStage.test(response) || context.isCancelled()
                     ? completedFuture(response)
-                    : repeatCall(extendPastDeadline(context), call))
+                    : call.apply(extendPastDeadline(context)))
         .thenApply(
             response -> {
               if (!hasReachedStage.test(response) && context.getRemainingTime().isZero()) {
@@ -237,19 +229,6 @@ public final class UpdateCalls {
             });
   }
 
-  /** The first call can have stored the update, so a refusal must not deny an effect. */
-  private <R> CompletableFuture<R> repeatCall(
-      CallContext context, Function<CallContext, CompletableFuture<R>> call) {
-    return completedFuture(context)
-        .thenCompose(call)
-        .exceptionally(
-            failure -> {
-              ApiException error = ApiException.fromFailure(failure);
-              throw error.getCode() == Code.RESOURCE_EXHAUSTED
-                  ? new ApiException(Code.UNAVAILABLE, error.getStatus().getMessage())
-                  : error;
-            });
-  }
 
   /** Returns a context whose long poll ends after the deadline of {@code context}. */
   private CallContext extendPastDeadline(CallContext context) {
@@ -260,13 +239,6 @@ public final class UpdateCalls {
     return extended;
   }
 
-  private static long hashUpdate(WorkflowKey key, UpdateWorkflowExecutionRequest request) {
-    Hasher hasher = Fingerprints.putString(Fingerprints.createHasher(), key.namespaceId());
-    Fingerprints.putString(hasher, key.workflowId());
-    return Fingerprints.putString(hasher, request.getRequest().getMeta().getUpdateId())
-        .hash()
-        .asLong();
-  }
 
   private static boolean hasReachedStage(int stageValue, WaitPolicy policy) {
     return stageValue >= policy.getLifecycleStageValue();

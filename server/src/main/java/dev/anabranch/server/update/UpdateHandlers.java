@@ -26,18 +26,21 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves the update calls at the partition leader. */
-final class UpdateHandlers {
-  private UpdateHandlers() {}
+/**
+ * Serves the update calls at the partition leader.
+ *
+ * @param isRepeatOnly whether a request that the workflow lacks gets an empty response
+ */
+record UpdateHandlers(boolean isRepeatOnly) {
 
-  static CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
+  CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
       LeaderCall call, UpdateWorkflowExecutionRequest request) {
-    return new UpdateAdmission(call, request, /* start= */ null)
-        .admitUpdate()
-        .thenCompose(location -> requireNamedChain(call, request, location))
-        .thenCompose(
+    return new UpdateAdmission(call, request, /* start= */ null, isRepeatOnly)
+        .admitUpdate(
+            UpdateWorkflowExecutionResponse.getDefaultInstance(),
             location ->
-                awaitStage(call, request, location)
+                requireNamedChain(call, request, location)
+                    .thenCompose(_ -> awaitStage(call, request, location))
                     .thenApply(progress -> requireResponse(progress, request, location)));
   }
 
@@ -138,19 +141,17 @@ final class UpdateHandlers {
                     .orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
   }
 
-  static CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
+  CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
       LeaderCall call, ExecuteMultiOperationRequest request) {
     return attemptUpdateWithStart(call, request, /* isFirstAttempt= */ true);
   }
 
   /** A request that joined a run during the workflow task that closes it is attempted again. */
-  private static CompletableFuture<ExecuteMultiOperationResponse> attemptUpdateWithStart(
+  private CompletableFuture<ExecuteMultiOperationResponse> attemptUpdateWithStart(
       LeaderCall call, ExecuteMultiOperationRequest request, boolean isFirstAttempt) {
     StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
     UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
-    return new UpdateAdmission(call, update, start)
-        .admitUpdate()
-        .thenCompose(
+    return new UpdateAdmission(call, update, start, isRepeatOnly).admitUpdate(ExecuteMultiOperationResponse.getDefaultInstance(),
             location ->
                 awaitStage(call, update, location)
                     .thenCompose(

@@ -32,6 +32,8 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
     Parser<R> responseParser,
     Function<Q, RequestPolicy> policySelector) {
 
+  private static final String REPEAT_SUFFIX = ".repeat";
+
   /** A client's write is a control operation, unless {@link #withPolicy} says otherwise. */
   public WorkflowMethod(
       PeerMethod<WorkflowCall, WorkflowReply> peerMethod,
@@ -54,15 +56,7 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
   /** Declares the partition-side counterpart of a gRPC method, with the same message types. */
   public static <Q extends Message, R extends Message> WorkflowMethod<Q, R> forGrpcMethod(
       MethodDescriptor<Q, R> grpcMethod, CallKind kind) {
-    PeerMethod<WorkflowCall, WorkflowReply> peerMethod =
-        new PeerMethod<>(
-            "workflow." + grpcMethod.getBareMethodName(),
-            TrafficClass.DATA,
-            WorkflowCall.parser(),
-            WorkflowReply.parser());
-    return new WorkflowMethod<>(
-        peerMethod,
-        kind,
+    return new WorkflowMethod<>(createPeerMethod("workflow." + grpcMethod.getBareMethodName()), kind,
         Duration.ZERO,
         getParser(grpcMethod.getRequestMarshaller()),
         getParser(grpcMethod.getResponseMarshaller()));
@@ -81,6 +75,19 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
   public WorkflowMethod<Q, R> withPolicy(Function<Q, RequestPolicy> newPolicySelector) {
     return new WorkflowMethod<>(
         peerMethod, kind, maxWait, requestParser, responseParser, newPolicySelector);
+  }
+
+  /**
+   * Returns the variant whose handler serves only a request that its workflow has stored. It adds no
+   * work, so neither overload nor a rate limit refuses it.
+   */
+  public WorkflowMethod<Q, R> toRepeatOnly() {
+    return new WorkflowMethod<>(
+        createPeerMethod(peerMethod.name() + REPEAT_SUFFIX), kind, maxWait, requestParser, responseParser, policySelector);
+  }
+
+  public boolean isRepeatOnly() {
+    return peerMethod.name().endsWith(REPEAT_SUFFIX);
   }
 
   public boolean isLongPoll() {
@@ -108,6 +115,10 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
 
   public R parseResponse(ByteString response) {
     return parseMessage(responseParser, response);
+  }
+
+  private static PeerMethod<WorkflowCall, WorkflowReply> createPeerMethod(String name) {
+    return new PeerMethod<>(name, TrafficClass.DATA, WorkflowCall.parser(), WorkflowReply.parser());
   }
 
   private <M> M parseMessage(Parser<M> parser, ByteString bytes) {

@@ -108,9 +108,6 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the process that admitted an update recognizes its repeat",
-      withExceptions = AssertionError.class)
   void admitsTheRepeatOfAnUpdateWithStartAfterARestart() {
     var method = WorkflowServiceGrpc.getExecuteMultiOperationMethod();
     ExecuteMultiOperationRequest request = createUpdateWithStart("admitted", "backlogged");

@@ -19,7 +19,7 @@ final class StartRateScenarioTest {
   void updateWithStartIsRefusedOnlyIfItStartsNoRun() {
     RateLimits.setLimit(scenario, "anabranch.max-starts-per-second-per-node", "0.001");
 
-    assertThat(sendUpdateWithStart("first")).isEqualTo(Code.UNAVAILABLE);
+    assertThat(sendUpdateWithStart("first")).isEqualTo(Code.DEADLINE_EXCEEDED);
     assertThat(sendUpdateWithStart("second")).isEqualTo(Code.RESOURCE_EXHAUSTED);
 
     assertThat(client.listRuns())
