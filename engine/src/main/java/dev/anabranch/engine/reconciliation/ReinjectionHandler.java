@@ -21,6 +21,7 @@ import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
@@ -60,6 +61,7 @@ public final class ReinjectionHandler {
   /** Like a parent, a schedule has acted on the close of its workflow, which is therefore final. */
   private static boolean canReopen(RunState run) {
     return run.getReopenable()
+        && !Updates.canReopeningChangeOutcome(run)
         && !ChainOrigins.isScheduledChain(run)
         && run.getInputsAfterCloseList().stream()
             .map(WorkflowInput::getEvent)

@@ -20,6 +20,7 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
@@ -52,8 +53,7 @@ import java.util.stream.Stream;
  * folded by the usual appliers, so the new run does not depend on the base run being retained.
  */
 public final class ResetHandler {
-  /** The copied prefix travels in one transition. */
-  private static final long MAX_INHERITED_BYTES = 16 << 20;
+  private static final int REOPENING_RESERVE_BYTES = 8 << 20;
 
   private ResetHandler() {}
 
@@ -110,11 +110,7 @@ public final class ResetHandler {
     }
     WorkflowTaskScheduler.scheduleTask(decision);
     if (Runs.isOpen(previous)) {
-      if (base.reachesCurrentRun() && includesUpdates(request)) {
-        UpdateHandler.carryOverReinjectedUpdates(decision, previous);
-      } else {
-        UpdateHandler.refuseReinjectedUpdates(decision, previous);
-      }
+      UpdateHandler.refuseReinjectedUpdates(decision, previous);
     }
     return decision.getRun().getRunId();
   }
@@ -158,9 +154,10 @@ public final class ResetHandler {
             && EventReferences.getInitiatingEventId(event) < finishEventId);
   }
 
-  /** Returns whether the history of {@code run} is small enough for a reset to any event. */
+  /** Returns whether one transition holds the history of {@code run}, and a page of signals. */
   public static boolean isResettable(RunState run) {
-    return run.getHistorySizeBytes() <= MAX_INHERITED_BYTES;
+    return run.getHistorySizeBytes()
+        <= StateSizeLimit.MAX_TRANSITION_BYTES - REOPENING_RESERVE_BYTES;
   }
 
   /**
@@ -283,12 +280,6 @@ public final class ResetHandler {
               .formatted(decision.getWorkflowId()));
     }
     List<HistoryEvent> inheritedEvents = baseEvents.subList(0, inheritedCount);
-    long inheritedBytes = inheritedEvents.stream().mapToLong(HistoryEvent::getSerializedSize).sum();
-    if (inheritedBytes > MAX_INHERITED_BYTES) {
-      throw Errors.createInvalidArgument(
-          "The history before the reset point has %d bytes, limit %d.",
-          inheritedBytes, MAX_INHERITED_BYTES);
-    }
     List<PendingChild> abandonedChildren = terminateCurrentRun(decision, baseRun, reason);
     String runId = decision.generateUuid();
     RunStarted.Builder origin =

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 public final class StateSizeLimit {
   public static final int MAX_STATE_BYTES = 20 << 20;
 
-  public static final int MAX_STORED_STATE_BYTES = 48 << 20;
+  public static final int MAX_STORED_STATE_BYTES = 60 << 20;
   public static final int MAX_ELEMENT_COUNT = 200_000;
   public static final int MAX_TRANSITION_BYTES = 64 << 20;
 

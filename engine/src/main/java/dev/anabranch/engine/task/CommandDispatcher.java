@@ -29,7 +29,6 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.timer.TimerHandler;
 import dev.anabranch.engine.update.UpdateMessageHandler;
-import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.command.v1.Command;
@@ -145,8 +144,7 @@ final class CommandDispatcher {
   private void closeRun(CommandContext context, Consumer<CommandContext> handler) {
     updateMessages.handleRemainingMessagesBeforeClose();
     RunState run = decision.getRun();
-    if (run.getBufferedEventsList().stream().anyMatch(this::isFromOutside)
-        || Updates.hasReinjectedUpdate(run)) {
+    if (run.getBufferedEventsList().stream().anyMatch(this::isFromOutside)) {
       throw new CommandException(WORKFLOW_TASK_FAILED_CAUSE_UNHANDLED_COMMAND, "");
     }
     handler.accept(context);

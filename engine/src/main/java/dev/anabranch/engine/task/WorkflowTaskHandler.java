@@ -76,8 +76,7 @@ public final class WorkflowTaskHandler {
       attributes.setFailure(decision.getLimits().limitFailure(request.getFailure()));
     }
     if (request.getCause() == WORKFLOW_TASK_FAILED_CAUSE_GRPC_MESSAGE_TOO_LARGE
-        && !token.getCarriesQueries()
-        && !UpdateHandler.tryHalveReinjectedUpdates(decision)) {
+        && !token.getCarriesQueries()) {
       // Every retry would produce the same oversized completion. A retry carries no queries.
       TerminateHandler.terminateByServer(decision, "GrpcMessageTooLarge");
       return;

@@ -21,7 +21,6 @@ import io.temporal.api.errordetails.v1.WorkflowNotReadyFailure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.update.v1.Request;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import java.util.List;
 
 /**
  * Admits updates. An admitted update is part of the state but not of the history, which it enters
@@ -59,14 +58,7 @@ public final class UpdateHandler {
     }
     checkCapacity(run);
     SignalHandler.checkNotClosing(run);
-    boolean namesRun = !runId.isEmpty() || !request.getFirstExecutionRunId().isEmpty();
-    appendAdmission(
-        decision,
-        TransitionRecord.newBuilder()
-            .setUpdateAdmitted(
-                UpdateAdmitted.newBuilder()
-                    .setRequest(request.getRequest())
-                    .setNamesRun(namesRun)));
+    appendAdmission(decision, UpdateAdmitted.newBuilder().setRequest(request.getRequest()));
   }
 
   /** Records that a client still awaits an update that an earlier failover version admitted. */
@@ -79,8 +71,7 @@ public final class UpdateHandler {
 
   /**
    * Withdraws each update that no client has repeated since the failover. The earlier site can have
-   * rejected it on a branch that lost, and a rejection is final. If that site accepted it, it is
-   * re-injected.
+   * rejected it, and without a confirmation quorum have told its client so.
    */
   public static void withdrawOutdatedUpdates(Decision decision) {
     for (PendingUpdate update : decision.getRun().getUpdatesList()) {
@@ -115,47 +106,10 @@ public final class UpdateHandler {
   }
 
   /**
-   * Moves the re-injected updates of a run that a reset ended, which no event holds, to the new
-   * run.
+   * Lists as dropped the updates that an earlier release had re-injected into {@code closedRun}.
    */
-  public static void carryOverReinjectedUpdates(Decision decision, RunState previous) {
-    for (PendingUpdate update : previous.getUpdatesList()) {
-      if (update.hasReinjection() && !Updates.hasUpdate(decision.getRun(), update.getUpdateId())) {
-        readmitUpdate(decision, update);
-      }
-    }
-  }
-
-  /** Records the re-injected updates of {@code closedRun} as refused: no run will receive them. */
   public static void refuseReinjectedUpdates(Decision decision, RunState closedRun) {
     closedRun.getUpdatesList().forEach(update -> refuseIfReinjected(decision, update));
-  }
-
-  /**
-   * Refuses the later half of the re-injected updates that the started task carries. Returns false
-   * if it carries fewer than two. Only a refused close or a reopening puts several into one task.
-   */
-  public static boolean tryHalveReinjectedUpdates(Decision decision) {
-    List<PendingUpdate> updates =
-        decision.getRun().getUpdatesList().stream()
-            .filter(update -> update.hasReinjection() && update.getDelivered())
-            .toList();
-    if (updates.size() < 2) {
-      return false;
-    }
-    for (PendingUpdate update : updates.subList(updates.size() / 2, updates.size())) {
-      decision.appendRecord(
-          TransitionRecord.newBuilder()
-              .setUpdateRejected(
-                  UpdateRejected.newBuilder()
-                      .setUpdateId(update.getUpdateId())
-                      .setFailure(
-                          Errors.createServerFailure(
-                              "The workflow task with this re-injected update exceeded the message size limit.",
-                              /* nonRetryable= */ true))));
-      refuseIfReinjected(decision, update);
-    }
-    return true;
   }
 
   /** The later record of an input supersedes the one of its admission. */
@@ -170,12 +124,9 @@ public final class UpdateHandler {
   }
 
   private static void readmitUpdate(Decision decision, PendingUpdate update) {
-    UpdateAdmitted.Builder admitted =
-        UpdateAdmitted.newBuilder()
-            .setRequest(update.getRequest())
-            .setNamesRun(update.getNamesRun());
+    UpdateAdmitted.Builder admitted = UpdateAdmitted.newBuilder().setRequest(update.getRequest());
     Fields.copyIfSet(update.getReinjection(), admitted::setReinjection);
-    appendAdmission(decision, TransitionRecord.newBuilder().setUpdateAdmitted(admitted));
+    appendAdmission(decision, admitted);
   }
 
   /** Writes an Admitted event if {@code event}, which a reset skipped, holds an update request. */
@@ -186,8 +137,8 @@ public final class UpdateHandler {
     }
   }
 
-  private static void appendAdmission(Decision decision, TransitionRecord.Builder record) {
-    decision.appendRecord(record);
+  private static void appendAdmission(Decision decision, UpdateAdmitted.Builder admitted) {
+    decision.appendRecord(TransitionRecord.newBuilder().setUpdateAdmitted(admitted));
     WorkflowTaskScheduler.scheduleSpeculativeTask(decision);
   }
 

@@ -12,7 +12,6 @@ import dev.anabranch.engine.task.CommandException;
 import dev.anabranch.protocol.ClientMessages;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.CallReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.UpdateRejected;
 import io.temporal.api.failure.v1.ApplicationFailureInfo;
@@ -27,7 +26,6 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /** Handles the Acceptance, Rejection and Response messages of one workflow task completion. */
 public final class UpdateMessageHandler {
@@ -98,27 +96,20 @@ public final class UpdateMessageHandler {
     }
   }
 
+  /** Handles the messages that no command referenced. The close aborts what the worker ignored. */
+  public void handleRemainingMessagesBeforeClose() {
+    List.copyOf(unhandledMessages.keySet()).forEach(this::handleMessage);
+  }
+
   /** Handles the messages that no command referenced, and rejects what the worker ignored. */
   public void handleRemainingMessages() {
-    finishMessages(_ -> true);
-  }
-
-  /**
-   * A task that closes the run can ignore updates, which the close then aborts. A re-injected
-   * update has no caller to tell, so it is still rejected and recorded as refused.
-   */
-  public void handleRemainingMessagesBeforeClose() {
-    finishMessages(PendingUpdate::hasReinjection);
-  }
-
-  private void finishMessages(Predicate<PendingUpdate> isRejectedIfIgnored) {
-    List.copyOf(unhandledMessages.keySet()).forEach(this::handleMessage);
+    handleRemainingMessagesBeforeClose();
     if (isHeartbeat) {
       return;
     }
     for (String updateId : deliveredUpdateIds) {
       PendingUpdate update = Updates.findPendingUpdate(decision.getRun(), updateId);
-      if (update != null && !Updates.isAccepted(update) && isRejectedIfIgnored.test(update)) {
+      if (update != null && !Updates.isAccepted(update)) {
         rejectUpdate(update, UNPROCESSED_FAILURE);
       }
     }
@@ -134,14 +125,8 @@ public final class UpdateMessageHandler {
     if (!update.getInHistory()) {
       attributes.setAcceptedRequest(update.getRequest());
       RunState run = decision.getRun();
-      // The ID of an update that a lost start or reset had accepted is unknown to later runs.
-      if (!Updates.listInputIds(run, update.getUpdateId())
-          .contains(update.getReinjection().getInputId())) {
-        record.setInput(
-            InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run)
-                .toBuilder()
-                .setNamesRun(update.getNamesRun()));
-      }
+      record.setInput(
+          InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run));
     }
     decision.appendEvent(
         decision
@@ -153,9 +138,6 @@ public final class UpdateMessageHandler {
   private void rejectUpdate(PendingUpdate update, Failure failure) {
     decision.appendRecord(
         TransitionRecord.newBuilder()
-            .setCall(
-                CallReceipt.newBuilder()
-                    .setCallId(Updates.getRejectionCallId(decision.getRun(), update.getUpdateId())))
             .setUpdateRejected(
                 UpdateRejected.newBuilder()
                     .setUpdateId(update.getUpdateId())

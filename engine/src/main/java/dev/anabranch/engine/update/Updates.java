@@ -4,31 +4,24 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_U
 import static io.temporal.api.enums.v1.UpdateAdmittedEventOrigin.UPDATE_ADMITTED_EVENT_ORIGIN_REAPPLY;
 
 import com.google.protobuf.Any;
-import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
-import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.CompletedUpdate;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
-import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.RunStarted;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionUpdateAdmittedEventAttributes;
 import io.temporal.api.protocol.v1.Message;
 import io.temporal.api.update.v1.Request;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Views of the updates of a run. */
 public final class Updates {
   static final int MAX_IN_FLIGHT_COUNT = 10;
   static final int MAX_TOTAL_COUNT = 2_000;
-  private static final int MAX_ORIGIN_COUNT = 32;
 
   private Updates() {}
 
@@ -54,9 +47,15 @@ public final class Updates {
     return Runs.findIndex(run.getUpdatesList(), update -> !isAccepted(update)) >= 0;
   }
 
-  /** Returns whether an update that a losing branch accepted still awaits the worker. */
-  public static boolean hasReinjectedUpdate(RunState run) {
-    return run.getUpdatesList().stream().anyMatch(PendingUpdate::hasReinjection);
+  /**
+   * Returns whether a copy of the closed {@code run} would resume an update whose failure a client
+   * can have received: one that the close interrupted, or a reapplied one that the last task
+   * rejected.
+   */
+  public static boolean canReopeningChangeOutcome(RunState run) {
+    return run.getUpdatesList().stream()
+            .anyMatch(update -> isAccepted(update) || update.getInHistory())
+        || (run.getRejectedUpdatesCount() > 0 && !run.getOrigin().getBaseRunId().isEmpty());
   }
 
   /** Returns whether the run has used nine tenths of its updates. */
@@ -114,59 +113,6 @@ public final class Updates {
   /** Returns the permanent ID of an update to the chain of {@code run}. */
   public static String getInputId(RunState run, String updateId) {
     return InputIds.forUpdate(run.getOrigin().getLineage().getOriginRunId(), updateId);
-  }
-
-  /**
-   * Returns the IDs under which the chain of {@code run} can have an update, newest first. A reset
-   * that excluded the update hides the ID of that time and all older ones.
-   */
-  public static List<String> listInputIds(RunState run, String updateId) {
-    return listOriginRunIds(run).stream()
-        .map(originRunId -> InputIds.forUpdate(originRunId, updateId))
-        .takeWhile(id -> !run.getOrigin().getExcludedUpdateHashesList().contains(hashInputId(id)))
-        .toList();
-  }
-
-  private static long hashInputId(String inputId) {
-    return Fingerprints.putString(Fingerprints.createHasher(), inputId).hash().asLong();
-  }
-
-  /**
-   * Returns the runs from which the input IDs of the updates of {@code run} and its predecessors
-   * derive.
-   */
-  private static List<String> listOriginRunIds(RunState run) {
-    RunStarted origin = run.getOrigin();
-    return Stream.concat(
-            Stream.of(origin.getLineage().getOriginRunId()),
-            origin.getEarlierOriginRunIdsList().stream())
-        .limit(MAX_ORIGIN_COUNT)
-        .toList();
-  }
-
-  /** Returns the ID of the call receipt with which the chain of {@code run} rejects an update. */
-  public static String getRejectionCallId(RunState run, String updateId) {
-    return "rejection/" + Runs.getFirstRunId(run) + "/" + updateId;
-  }
-
-  /** Returns the record with which the chain of {@code run} took an update, if it has one. */
-  public static @Nullable InputOccurrence findDelivery(
-      RunState run, String updateId, InputIndex inputs) {
-    String inputId = findDeliveredInputId(run, updateId, inputs);
-    return inputId == null ? null : inputs.findInput(inputId);
-  }
-
-  /** Returns the input ID of the record that {@link #findDelivery} returns. */
-  public static @Nullable String findDeliveredInputId(
-      RunState run, String updateId, InputIndex inputs) {
-    for (String inputId : listInputIds(run, updateId)) {
-      InputOccurrence occurrence = inputs.findInput(inputId);
-      if (occurrence != null
-          && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED) {
-        return inputId;
-      }
-    }
-    return null;
   }
 
   /** Returns whether {@code run} itself has accepted the update. */

@@ -232,6 +232,8 @@ class RequestLimitsTest {
         .getScheduleActivityTaskCommandAttributesBuilder()
         .getInputBuilder()
         .addPayloads(payload);
+    // Heartbeat details and buffered events can take a state beyond the history limit.
+    branch.setLimits(new WorkflowLimits(2 << 20, 1_000, 2_000, 10_000, 51_200, Integer.MAX_VALUE));
     List<Command> commands = new ArrayList<>();
     for (int index = 0; index * 1_900_000 <= StateSizeLimit.MAX_STORED_STATE_BYTES; index++) {
       activity.getScheduleActivityTaskCommandAttributesBuilder().setActivityId("upload-" + index);

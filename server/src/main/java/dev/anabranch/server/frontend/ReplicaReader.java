@@ -1,13 +1,11 @@
 package dev.anabranch.server.frontend;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.namespace.Authority;
@@ -39,20 +37,19 @@ final class ReplicaReader {
       DESCRIBE_AT_ACTIVE_SITE = WorkflowMethods.DESCRIBE.withKind(CallKind.FORWARDED_READ);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-  private static final Duration MAX_LOOKUP_TIME = Duration.ofSeconds(2);
+
   private static final int MAX_RETRY_COUNT = 200;
-  private static final String NOT_REPLICATED_MESSAGE =
-      "The run has not replicated from the active site yet.";
+  private static final ApiException NOT_REPLICATED_ERROR =
+      new ApiException(Code.UNAVAILABLE, "The run has not replicated from the active site yet.");
 
   private final WorkflowRouter router;
   private final EventLoop loop;
-  private final NodeClock clock;
+
   private final NamespaceAuthority authority;
 
-  ReplicaReader(
-      WorkflowRouter router, EventLoop loop, NodeClock clock, NamespaceAuthority authority) {
+  ReplicaReader(WorkflowRouter router, EventLoop loop, NamespaceAuthority authority) {
     this.authority = authority;
-    this.clock = clock;
+
     this.router = router;
     this.loop = loop;
   }
@@ -75,8 +72,8 @@ final class ReplicaReader {
 
   /**
    * The Go SDK describes the current run, and then waits for that run's result. The description
-   * therefore waits for a run that a forwarded start or reset has created. While the active site
-   * does not answer, the replica's run is the last one known.
+   * therefore waits for a run that a forwarded start or reset has created. Only the active site
+   * knows that run, so the description fails without its answer.
    */
   CompletableFuture<ByteString> describeRun(
       WorkflowKey key, DescribeWorkflowExecutionRequest request, CallContext context) {
@@ -106,22 +103,28 @@ final class ReplicaReader {
 
   private boolean relaysWrites(WorkflowKey key, CallContext context) {
     return router.forwardsWrites(key, context)
-        && authority.hasLease()
-        && authority.getAuthority(key.namespaceId()) instanceof Authority.Standby;
+        && !(authority.getAuthority(key.namespaceId()) instanceof Authority.Active);
   }
 
+  /** Returns no run if the active site has none. The replica's run can be stranded here. */
   private CompletableFuture<Optional<DescribeWorkflowExecutionResponse>> describeAtActiveSite(
       WorkflowKey key, DescribeWorkflowExecutionRequest request, CallContext context) {
-    Duration timeout = Comparators.min(MAX_LOOKUP_TIME, context.getReplyTime().dividedBy(2));
-    CallContext lookupContext = new CallContext(clock, timeout, context.getHeaders());
     return router
-        .callWorkflow(DESCRIBE_AT_ACTIVE_SITE, key, request, lookupContext)
+        .callWorkflow(DESCRIBE_AT_ACTIVE_SITE, key, request, context)
         .thenApply(Optional::of)
-        .exceptionallyCompose(
-            failure ->
-                ApiException.fromFailure(failure).getCode() == Code.RESOURCE_EXHAUSTED
-                    ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(Optional.empty()));
+        .exceptionally(
+            failure -> {
+              ApiException error = ApiException.fromFailure(failure);
+              return switch (error.getCode()) {
+                case NOT_FOUND -> Optional.empty();
+                case RESOURCE_EXHAUSTED -> throw error;
+                default ->
+                    throw new ApiException(
+                        Code.UNAVAILABLE,
+                        "No active site has named the current run of workflow %s. To read this site's replica, pass a run ID or the header xdc-redirection: false. %s"
+                            .formatted(key.workflowId(), error.getMessage()));
+              };
+            });
   }
 
   /** Returns whether {@code localResponse} describes the run {@code active} or a predecessor. */
@@ -167,7 +170,7 @@ final class ReplicaReader {
               if (retryCount == 0
                   || context.isCancelled()
                   || context.getReplyTime().compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
-                throw new ApiException(Code.UNAVAILABLE, NOT_REPLICATED_MESSAGE);
+                throw NOT_REPLICATED_ERROR;
               }
               return Futures.awaitDelay(loop, RETRY_DELAY)
                   .thenCompose(_ -> readAfterArrival(read, context, retryCount - 1));
@@ -176,10 +179,7 @@ final class ReplicaReader {
 
   /** Returns whether {@code failure} ended the wait for a run that the active site has. */
   static boolean isNotReplicated(Throwable failure) {
-    return ApiException.fromFailure(failure)
-        .getStatus()
-        .getMessage()
-        .equals(NOT_REPLICATED_MESSAGE);
+    return ApiException.fromFailure(failure).equals(NOT_REPLICATED_ERROR);
   }
 
   private static boolean isNotFound(Throwable failure) {

@@ -44,8 +44,7 @@ public final class WorkflowApi {
         new PollCalls(
             directory, topology.getLocalNode().site(), matcher, workers, runtime.getClock());
 
-    ReplicaReader reader =
-        new ReplicaReader(router, runtime.getDataLoops().getFirst(), runtime.getClock(), authority);
+    ReplicaReader reader = new ReplicaReader(router, runtime.getDataLoops().getFirst(), authority);
     new ExecutionCalls(router, reader, matcher.getEvictions()).registerHandlers(dispatcher);
     new WorkflowTaskCalls(router, matcher).registerHandlers(dispatcher);
     new ActivityCalls(router).registerHandlers(dispatcher);

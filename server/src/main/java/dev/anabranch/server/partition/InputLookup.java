@@ -7,13 +7,9 @@ import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.InputIndex;
-import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.protocol.transition.TransitionRecord;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.List;
 import java.util.Map;
@@ -31,36 +27,6 @@ public final class InputLookup {
   InputLookup(WorkflowEntry entry, Map<String, List<InputOccurrence>> storedOccurrences) {
     this.entry = entry;
     this.storedOccurrences = storedOccurrences;
-  }
-
-  public static InputOccurrence createOccurrence(Transition transition, WorkflowInput input) {
-    boolean isCopy = !input.getReceipt().getOriginId().equals(transition.getId());
-    boolean isReset =
-        transition.getRecordsList().stream().anyMatch(TransitionRecord::hasInheritedEvent);
-    // A signal is accepted only if its branch lacks it, and each version writes one chain.
-    boolean isUnique =
-        !isCopy && !isReset && input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
-    InputOccurrence.Builder occurrence =
-        InputOccurrence.newBuilder()
-            .setTransitionId(transition.getId())
-            .setDisposition(input.getReceipt().getDisposition())
-            .setReinjected(isCopy)
-            .setReopenedRun(
-                isCopy
-                    && isReset
-                    && input.getReceipt().getDisposition()
-                        == InputDisposition.INPUT_DISPOSITION_DELIVERED)
-            .setUniqueInVersion(isUnique);
-    if (occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_DISCARDED) {
-      occurrence.setRefusedOriginId(input.getReceipt().getOriginId());
-    }
-    if (input.getReceipt().hasStart() && !isReset) {
-      String inputId = input.getReceipt().getInputId();
-      occurrence.setRunId(
-          Transitions.findRunId(
-              transition, record -> record.getInput().getInputId().equals(inputId)));
-    }
-    return occurrence.build();
   }
 
   /** Returns whether {@code occurrence} says only that the request {@code inputId} rolled back. */

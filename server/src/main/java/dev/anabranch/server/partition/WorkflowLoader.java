@@ -2,8 +2,8 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.request.RequestRows;
 import dev.anabranch.engine.state.TransitionApplier;
-import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -67,8 +67,8 @@ public final class WorkflowLoader {
   private static boolean foldTransition(WorkflowEntry entry, byte[] row) {
     Transition transition = StoredRows.parseRow(Transition.parser(), row);
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
-    Transitions.getInputIds(transition)
-        .forEach(inputId -> InputFilter.addInput(entry.getHeadBuilder(), inputId));
+    RequestRows.visitRows(
+        transition, (inputId, _) -> InputFilter.addInput(entry.getHeadBuilder(), inputId));
     entry.addFoldedRow(row);
     if (entry.isRebuilding()) {
       return true;

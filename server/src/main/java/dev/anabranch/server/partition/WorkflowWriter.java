@@ -1,11 +1,10 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
-import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.request.RequestRows;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -15,9 +14,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.StateChange.Cause;
 import dev.anabranch.server.partition.StateChange.RunChange;
@@ -257,11 +254,12 @@ public final class WorkflowWriter {
     if (!entry.isPinned()) {
       entry.getStagedInputs().removeCommittedRows();
     }
+    RequestRows.visitRows(transition, (inputId, row) -> writeInputOccurrence(entry, inputId, row));
     for (WorkflowInput input : Transitions.getInputs(transition)) {
-      writeInput(entry, transition, input);
+      if (input.getReceipt().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
+        writeLateSignal(entry, input);
+      }
     }
-    writeDetachedChildren(entry, transition);
-    writeCallResults(entry, transition);
     if (entry.getHead().getHasRepeatableInputs() && entry.getTree().getSegments().size() > 1) {
       LostInputs.findOperationId(transition).ifPresent(id -> writeOperation(entry, transition, id));
     }
@@ -273,40 +271,6 @@ public final class WorkflowWriter {
     writeInputOccurrence(
         entry, inputId, InputOccurrence.newBuilder().setTransitionId(transition.getId()).build());
     heads.writeHead(entry);
-  }
-
-  private void writeDetachedChildren(WorkflowEntry entry, Transition transition) {
-    for (var group : DetachedChildren.groupChildren(transition).entrySet()) {
-      InputOccurrence occurrence =
-          InputOccurrence.newBuilder()
-              .setTransitionId(transition.getId())
-              .addAllDetachedChildren(group.getValue())
-              .build();
-      writeInputOccurrence(entry, InputIds.forDetachedChildren(group.getKey()), occurrence);
-    }
-  }
-
-  private void writeCallResults(WorkflowEntry entry, Transition transition) {
-    for (TransitionRecord record : transition.getRecordsList()) {
-      if (record.hasCall()) {
-        InputOccurrence occurrence =
-            InputOccurrence.newBuilder()
-                .setTransitionId(transition.getId())
-                .setUniqueInVersion(true)
-                .setCallResult(record.getCall().getResult())
-                .build();
-        writeInputOccurrence(entry, InputIds.forCall(record.getCall().getCallId()), occurrence);
-      }
-    }
-  }
-
-  private void writeInput(WorkflowEntry entry, Transition transition, WorkflowInput input) {
-    InputReceipt receipt = input.getReceipt();
-    writeInputOccurrence(
-        entry, receipt.getInputId(), InputLookup.createOccurrence(transition, input));
-    if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
-      writeLateSignal(entry, input);
-    }
   }
 
   /** The row counts only together with an occurrence of the signal. */

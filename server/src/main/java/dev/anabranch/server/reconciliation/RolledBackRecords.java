@@ -2,6 +2,7 @@ package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.LostInputs;
+import dev.anabranch.engine.request.RequestRows;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -9,7 +10,6 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.LostRuns;
 import dev.anabranch.server.partition.WorkflowWriter;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ final class RolledBackRecords {
     inputs.addAll(LostInputs.listInputs(transition));
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       occurrencesByInputId.put(
-          input.getReceipt().getInputId(), InputLookup.createOccurrence(transition, input));
+          input.getReceipt().getInputId(), RequestRows.createOccurrence(transition, input));
     }
     for (CompletedStep step : Transitions.getCompletedSteps(transition)) {
       stepBytes += step.getSerializedSize();

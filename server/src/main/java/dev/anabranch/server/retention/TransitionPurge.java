@@ -7,6 +7,7 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.request.RequestRows;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -14,7 +15,6 @@ import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.DroppedInputDeletions;
-import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -109,7 +109,7 @@ record TransitionPurge(
       if (!isWinning && !isOnlyRecordOfRollback(rows, inputId)) {
         page.rowKeys.add(
             WorkflowRows.getInputKey(
-                key, inputId, InputLookup.createOccurrence(transition, input)));
+                key, inputId, RequestRows.createOccurrence(transition, input)));
       }
       // The delivery of a late signal is a copy, and leaves the signal's row.
       boolean mayHaveRow =

@@ -1,6 +1,5 @@
 package dev.anabranch.server.update;
 
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.request.RequestReceipts;
@@ -24,6 +23,7 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,8 @@ final class UpdateAdmission {
   UpdateAdmission(
       LeaderCall call,
       UpdateWorkflowExecutionRequest request,
-      @Nullable StartWorkflowExecutionRequest start, boolean isRepeatOnly) {
+      @Nullable StartWorkflowExecutionRequest start,
+      boolean isRepeatOnly) {
     this.isRepeatOnly = isRepeatOnly;
     this.call = call;
     this.request = request;
@@ -72,9 +73,14 @@ final class UpdateAdmission {
   }
 
   /** Continues with {@code waiter}, or with {@code emptyResponse} if a required repeat is none. */
-  <R> CompletableFuture<R> admitUpdate(R emptyResponse, Function<Location, CompletableFuture<R>> waiter) {
+  <R> CompletableFuture<R> admitUpdate(
+      R emptyResponse, Function<Location, CompletableFuture<R>> waiter) {
     return attemptAdmission(canHaveReceipt() ? List.of(receiptKey) : List.of())
-        .thenCompose(attempt -> attempt instanceof Location location ? waiter.apply(location) : completedFuture(emptyResponse));
+        .thenCompose(
+            attempt ->
+                attempt instanceof Location location
+                    ? waiter.apply(location)
+                    : completedFuture(emptyResponse));
   }
 
   private boolean canHaveReceipt() {
@@ -84,7 +90,11 @@ final class UpdateAdmission {
   /** Most keys depend on the state. The head's hashes usually show that those have no row. */
   private CompletableFuture<Attempt> attemptAdmission(List<String> keys) {
     return call.updateWorkflow(keys, this::decideAttempt)
-        .thenCompose(attempt -> attempt instanceof LookupRequired lookup ? attemptAdmission(lookup.keys()) : completedFuture(attempt));
+        .thenCompose(
+            attempt ->
+                attempt instanceof LookupRequired lookup
+                    ? attemptAdmission(lookup.keys())
+                    : completedFuture(attempt));
   }
 
   private Attempt decideAttempt(WorkflowTransaction update) {
@@ -121,11 +131,16 @@ final class UpdateAdmission {
         isForChainOf(run) && !Updates.hasUpdate(run, updateId)
             ? UpdateIndex.findDelivery(run, updateId, table)
             : null;
-    boolean isStored = isRepeat || delivery != null || (Updates.hasUpdate(run, updateId) && canJoinUpdate(run, isRepeat));
+    boolean isStored =
+        isRepeat
+            || delivery != null
+            || (Updates.hasUpdate(run, updateId) && canJoinUpdate(run, isRepeat));
     if (isRepeatOnly && !isStored) {
       return new NotStored();
     }
-    StartResult result = delivery == null ? admitToCurrentRun(decision, isRepeat)
+    StartResult result =
+        delivery == null
+            ? admitToCurrentRun(decision, isRepeat)
             : StartResult.fromRun(run, hasStartedChain(run));
     String originRunId =
         delivery == null

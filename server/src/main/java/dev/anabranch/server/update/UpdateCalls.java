@@ -1,18 +1,13 @@
 package dev.anabranch.server.update;
 
-import com.google.protobuf.Message;
-import dev.anabranch.server.workflow.WorkflowEndpoint;
-import java.util.List;
 import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.hash.Hasher;
+import com.google.protobuf.Message;
 import com.google.rpc.Code;
-import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.Errors;
-import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.update.UpdateHandler;
@@ -26,6 +21,7 @@ import dev.anabranch.server.request.RequestPolicy;
 import dev.anabranch.server.request.RunSelector;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.WorkflowEndpoint;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.update.v1.Meta;
@@ -39,17 +35,15 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Registers the update calls, and validates them before they travel to the partition leader. */
 public final class UpdateCalls {
   private static final Duration MAX_WAIT = Duration.ofSeconds(20);
-  
+
   private static final WorkflowMethod<
           UpdateWorkflowExecutionRequest, UpdateWorkflowExecutionResponse>
       UPDATE =
@@ -118,7 +112,10 @@ public final class UpdateCalls {
     UpdateWorkflowExecutionRequest normalized = normalizeUpdate(request);
     Function<CallContext, CompletableFuture<UpdateWorkflowExecutionResponse>> call =
         callContext -> router.callWorkflow(UPDATE, key, normalized, callContext);
-    return awaitStage(context, callContext -> sendUpdate(UPDATE, key, normalized, callContext, call), response -> hasReachedStage(response.getStageValue(), normalized.getWaitPolicy()));
+    return awaitStage(
+        context,
+        callContext -> sendUpdate(UPDATE, key, normalized, callContext, call),
+        response -> hasReachedStage(response.getStageValue(), normalized.getWaitPolicy()));
   }
 
   private CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(
@@ -158,7 +155,10 @@ public final class UpdateCalls {
     ExecuteMultiOperationRequest operations = normalized.build();
     Function<CallContext, CompletableFuture<ExecuteMultiOperationResponse>> call =
         callContext -> router.sendStart(UPDATE_WITH_START, key, operations, callContext, queue);
-    return awaitStage(context, callContext -> sendUpdate(UPDATE_WITH_START, key, operations, callContext, call), response ->
+    return awaitStage(
+        context,
+        callContext -> sendUpdate(UPDATE_WITH_START, key, operations, callContext, call),
+        response ->
             hasReachedStage(response.getResponses(1).getUpdateWorkflow().getStageValue(), policy));
   }
 
@@ -167,7 +167,10 @@ public final class UpdateCalls {
    * reaches its stage. So the refusal stands only if the workflow lacks {@code request}.
    */
   private <Q extends Message, R extends Message> CompletableFuture<R> sendUpdate(
-      WorkflowMethod<Q, R> method, WorkflowKey key, Q request, CallContext context,
+      WorkflowMethod<Q, R> method,
+      WorkflowKey key,
+      Q request,
+      CallContext context,
       Function<CallContext, CompletableFuture<R>> call) {
     return completedFuture(context)
         .thenCompose(call)
@@ -197,7 +200,6 @@ public final class UpdateCalls {
         ? new ApiException(Code.UNAVAILABLE, error.getStatus().getMessage())
         : error;
   }
-
 
   /**
    * Runs the idempotent {@code call}. A long poll returns shortly before the deadline, and SDKs
@@ -229,7 +231,6 @@ public final class UpdateCalls {
             });
   }
 
-
   /** Returns a context whose long poll ends after the deadline of {@code context}. */
   private CallContext extendPastDeadline(CallContext context) {
     Duration timeout = context.getRemainingTime().multipliedBy(2);
@@ -238,7 +239,6 @@ public final class UpdateCalls {
     extended.setClientProbe(context::probeClient);
     return extended;
   }
-
 
   private static boolean hasReachedStage(int stageValue, WaitPolicy policy) {
     return stageValue >= policy.getLifecycleStageValue();

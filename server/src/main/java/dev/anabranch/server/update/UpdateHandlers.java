@@ -151,7 +151,9 @@ record UpdateHandlers(boolean isRepeatOnly) {
       LeaderCall call, ExecuteMultiOperationRequest request, boolean isFirstAttempt) {
     StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
     UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
-    return new UpdateAdmission(call, update, start, isRepeatOnly).admitUpdate(ExecuteMultiOperationResponse.getDefaultInstance(),
+    return new UpdateAdmission(call, update, start, isRepeatOnly)
+        .admitUpdate(
+            ExecuteMultiOperationResponse.getDefaultInstance(),
             location ->
                 awaitStage(call, update, location)
                     .thenCompose(

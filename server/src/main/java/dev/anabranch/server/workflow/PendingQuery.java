@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The answer must reflect every write that was acknowledged before the query arrived. While the
  * run has a workflow task, the query therefore waits and travels with the next task that starts.
  * Once the run has none, the query is offered as a task of its own. If its worker needs confirmed
- * history and replication is slow, a speculative workflow task carries it instead.
+ * history and replication is slow, a speculative workflow task carries it instead, provided that
+ * the run's last task had a command.
  */
 final class PendingQuery {
   private static final Duration OFFER_INTERVAL = Duration.ofSeconds(1);
@@ -288,7 +289,10 @@ final class PendingQuery {
       return this::readRun;
     }
     Decision decision = update.getDecision();
-    if (Runs.isOpen(run)) {
+    // Core replays a task that directly follows a completion as part of the previous task, whose
+    // code would then read another time and history length.
+    boolean endsWithCompletion = run.getNextEventId() == run.getPreviousStartedEventId() + 2;
+    if (Runs.isOpen(run) && !endsWithCompletion) {
       // Every SDK evicts the run if the completion of a workflow task is refused.
       WorkflowTaskScheduler.scheduleSpeculativeTask(decision);
       phase = Phase.AWAITING_WORKFLOW_TASK;

@@ -3,7 +3,6 @@ package dev.anabranch.server.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.engine.state.Runs;
@@ -17,8 +16,6 @@ import dev.anabranch.server.partition.HistoryReader;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
-import io.temporal.api.history.v1.History;
-import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -108,7 +105,10 @@ final class QueryTasks {
     return firstPage.thenApply(page -> page.buildTask(task));
   }
 
-  /** Returns whether {@code task} only carries queries, and directly follows a Completed event. */
+  /**
+   * Returns whether {@code task} is speculative, has no update, and directly follows a Completed
+   * event.
+   */
   static boolean resemblesHeartbeat(StartedWorkflowTask task) {
     PollWorkflowTaskQueueResponse response = task.response();
     return !task.transientEvents().isEmpty()
@@ -116,39 +116,6 @@ final class QueryTasks {
         && response.getMessagesCount() == 0
         && response.getPreviousStartedEventId() > 0
         && response.getPreviousStartedEventId() + 1 == task.lastStoredEventId();
-  }
-
-  /**
-   * Returns the transient events of {@code task}, with the values that workflow code read from the
-   * previous task. Core replays that task and this one as a single one, with the later values.
-   */
-  static CompletableFuture<List<HistoryEvent>> backdateTask(
-      HistoryReader reader, WorkflowSnapshot snapshot, StartedWorkflowTask task) {
-    long eventId = task.response().getPreviousStartedEventId();
-    return reader
-        .readTaskHistory(snapshot, eventId, eventId, List.of())
-        .thenApply(
-            page -> {
-              HistoryEvent previous =
-                  StoredRows.parseRow(History.parser(), page.encodedHistory().toByteArray())
-                      .getEvents(0);
-              return task.transientEvents().stream()
-                  .map(event -> backdateEvent(event, previous))
-                  .toList();
-            });
-  }
-
-  private static HistoryEvent backdateEvent(HistoryEvent event, HistoryEvent previousStart) {
-    HistoryEvent.Builder backdated = event.toBuilder().setEventTime(previousStart.getEventTime());
-    if (event.hasWorkflowTaskStartedEventAttributes()) {
-      var started = event.getWorkflowTaskStartedEventAttributes();
-      backdated.setWorkflowTaskStartedEventAttributes(
-          previousStart.getWorkflowTaskStartedEventAttributes().toBuilder()
-              .setScheduledEventId(started.getScheduledEventId())
-              .setIdentity(started.getIdentity())
-              .setRequestId(started.getRequestId()));
-    }
-    return backdated.build();
   }
 
   private static CompletableFuture<HistoryPage> readHistory(

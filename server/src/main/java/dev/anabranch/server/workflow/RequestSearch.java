@@ -75,7 +75,8 @@ final class RequestSearch {
   }
 
   private boolean hasStart(String requestId) {
-    return hasInput(InputIds.forStart(requestId)) || hasRun(run -> StartHandler.findEarlierResult(run, requestId) != null);
+    return hasInput(InputIds.forStart(requestId))
+        || hasRun(run -> StartHandler.findEarlierResult(run, requestId) != null);
   }
 
   private boolean hasUpdate(UpdateWorkflowExecutionRequest request) {

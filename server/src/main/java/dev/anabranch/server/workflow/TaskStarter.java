@@ -27,14 +27,10 @@ import dev.anabranch.server.matching.PollClaim;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.matching.TaskBacklog;
-import dev.anabranch.server.partition.HistoryPage;
-import dev.anabranch.server.partition.HistoryReader;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.TaskQueueType;
-import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -44,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,9 +177,12 @@ final class TaskStarter {
         .orElseGet(() -> completedFuture(Optional.empty()));
   }
 
-  /** A retry carries none, because their results can have made the first attempt too large. */
+  /**
+   * A retry carries none, because their results can have made the first attempt too large. Nor does
+   * the task of a withdrawn update, if Core would replay it as part of the previous one.
+   */
   private Map<String, WorkflowQuery> listCarriedQueries(WorkflowKey key, StartedWorkflowTask task) {
-    return task.response().getAttempt() > 1
+    return task.response().getAttempt() > 1 || QueryTasks.resemblesHeartbeat(task)
         ? Map.of()
         : queries.listWaitingQueries(key, task.runId());
   }
@@ -354,19 +352,15 @@ final class TaskStarter {
     }
     return update
         .getCommit()
-        .thenCompose(snapshot -> readTaskHistory(snapshot, task))
+        .thenCompose(
+            snapshot ->
+                partition
+                    .getHistoryReader()
+                    .readTaskHistory(
+                        snapshot,
+                        task.firstEventId(),
+                        task.lastStoredEventId(),
+                        task.transientEvents()))
         .thenApply(page -> Optional.of(page.buildTask(response)));
-  }
-
-  private CompletableFuture<HistoryPage> readTaskHistory(
-      WorkflowSnapshot snapshot, StartedWorkflowTask task) {
-    HistoryReader reader = partition.getHistoryReader();
-    Function<List<HistoryEvent>, CompletableFuture<HistoryPage>> readPage =
-        transientEvents ->
-            reader.readTaskHistory(
-                snapshot, task.firstEventId(), task.lastStoredEventId(), transientEvents);
-    return QueryTasks.resemblesHeartbeat(task)
-        ? QueryTasks.backdateTask(reader, snapshot, task).thenCompose(readPage)
-        : readPage.apply(task.transientEvents());
   }
 }

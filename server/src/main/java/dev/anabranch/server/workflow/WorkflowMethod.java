@@ -56,7 +56,9 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
   /** Declares the partition-side counterpart of a gRPC method, with the same message types. */
   public static <Q extends Message, R extends Message> WorkflowMethod<Q, R> forGrpcMethod(
       MethodDescriptor<Q, R> grpcMethod, CallKind kind) {
-    return new WorkflowMethod<>(createPeerMethod("workflow." + grpcMethod.getBareMethodName()), kind,
+    return new WorkflowMethod<>(
+        createPeerMethod("workflow." + grpcMethod.getBareMethodName()),
+        kind,
         Duration.ZERO,
         getParser(grpcMethod.getRequestMarshaller()),
         getParser(grpcMethod.getResponseMarshaller()));
@@ -78,12 +80,17 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
   }
 
   /**
-   * Returns the variant whose handler serves only a request that its workflow has stored. It adds no
-   * work, so neither overload nor a rate limit refuses it.
+   * Returns the variant whose handler serves only a request that its workflow has stored. It adds
+   * no work, so neither overload nor a rate limit refuses it.
    */
   public WorkflowMethod<Q, R> toRepeatOnly() {
     return new WorkflowMethod<>(
-        createPeerMethod(peerMethod.name() + REPEAT_SUFFIX), kind, maxWait, requestParser, responseParser, policySelector);
+        createPeerMethod(peerMethod.name() + REPEAT_SUFFIX),
+        kind,
+        maxWait,
+        requestParser,
+        responseParser,
+        policySelector);
   }
 
   public boolean isRepeatOnly() {

@@ -114,7 +114,7 @@ final class WorkflowTaskHandlers {
       call.ignorePollers();
       return CompletableFuture.failedFuture(
           Errors.createNotFound(
-              "Workflow task not found: its queries are answered, and it is discarded."));
+              "Workflow task not found: it carried no event and no update, and it is discarded."));
     }
     var response =
         RespondWorkflowTaskCompletedResponse.newBuilder()

@@ -17,11 +17,12 @@ import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.enums.v1.TaskQueueKind;
-import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
@@ -40,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No worker answers or decides from a history or a cache that is outdated. */
 class QueryTaskTest {
@@ -131,7 +131,8 @@ class QueryTaskTest {
     client.signalWorkflow(WORKFLOW_ID, "tracking");
     ScenarioClient central = scenario.getSite("central").getClient();
     central.failOverByForce();
-    String laterRunId = replaceRun(central, isAtomic);
+    String laterRunId =
+        closeAndRestartRun(new ManualWorker(scenario, "central", "central-worker"), isAtomic);
     ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
     westWorker.getClient().failOverByForce();
     eastHold.heal();
@@ -157,7 +158,8 @@ class QueryTaskTest {
     Futures.logUnexpectedFailure(startQuery(client));
     scenario.runFor(Duration.ofMillis(100));
 
-    String laterRunId = replaceRun(client, /* isAtomic= */ false);
+    client.terminateWorkflow(WORKFLOW_ID);
+    String laterRunId = client.startWorkflow(WORKFLOW_ID);
 
     PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
     assertThat(task.getWorkflowExecution().getRunId()).isEqualTo(laterRunId);
@@ -225,44 +227,62 @@ class QueryTaskTest {
         .isEqualTo(eventCount);
   }
 
-  /** Core replays Completed and Scheduled as a heartbeat, at the time of the later task. */
+  /** Core replays Completed and Scheduled as a heartbeat, with the values of the later task. */
   @Test
-  void speculativeQueryTaskHasTheTimeOfTheTaskThatItDirectlyFollows() {
-    List<HistoryEvent> starts = listStartsOfAQueryTaskUnderLag();
-
-    assertThat(starts).map(HistoryEvent::getEventId).containsExactly(3L, 6L);
-    assertThat(starts.getLast().getEventTime()).isEqualTo(starts.getFirst().getEventTime());
-    assertThat(starts.getLast().getWorkflowTaskStartedEventAttributes().getHistorySizeBytes())
-        .isEqualTo(starts.getFirst().getWorkflowTaskStartedEventAttributes().getHistorySizeBytes());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The history length is the ID of the last Started event",
-      withExceptions = AssertionError.class)
   void queryUnderLagKeepsTheHistoryLengthOfThePreviousTask() {
-    assertThat(listStartsOfAQueryTaskUnderLag().getLast().getEventId()).isEqualTo(3);
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    var poll = startCorePoll();
+    Futures.logUnexpectedFailure(startQuery(client));
+    scenario.runFor(Duration.ofSeconds(3));
+    assertThat(poll).isNotDone();
+
+    hold.heal();
+
+    PollWorkflowTaskQueueResponse task = scenario.getScheduler().awaitResult(poll);
+    assertThat(task.hasQuery()).isTrue();
+    assertThat(task.getHistory().getEventsList())
+        .hasSize(4)
+        .isEqualTo(client.getHistory(WORKFLOW_ID, ""));
   }
 
   @Test
-  void completionOfAQueryTaskThatFollowsACompletionIsRefusedSoThatItsWorkerEvictsTheRun() {
-    var completion = worker.createCompletion(pollQueryTaskUnderLag());
-
-    assertThatThrownBy(() -> worker.completeTask(completion))
-        .hasMessageContaining("its queries are answered");
-    assertThat(client.getHistory(WORKFLOW_ID, "")).hasSize(4);
-  }
-
-  private List<HistoryEvent> listStartsOfAQueryTaskUnderLag() {
-    return pollQueryTaskUnderLag().getHistory().getEventsList().stream()
-        .filter(HistoryEvent::hasWorkflowTaskStartedEventAttributes)
-        .toList();
-  }
-
-  private PollWorkflowTaskQueueResponse pollQueryTaskUnderLag() {
+  void queryUnderLagIsCarriedByAWorkflowTaskIfThePreviousOneHadACommand() {
     scenario.getSite("east").holdReplication();
+    worker.scheduleActivities(WORKFLOW_ID, List.of(ManualWorker.createActivity("book", 0)));
+    var poll = startCorePoll();
+    Futures.logUnexpectedFailure(startQuery(client));
+
+    assertThat(scenario.getScheduler().awaitResult(poll).getQueriesCount()).isOne();
+  }
+
+  @Test
+  void taskOfAWithdrawnUpdateCarriesNoQueryAndIsRefusedSoThatItsWorkerEvictsTheRun() {
     worker.scheduleActivities(WORKFLOW_ID, List.of());
-    scenario.runFor(Duration.ofSeconds(5));
+    var update = scenario.getRequests().createUpdate(WORKFLOW_ID, "hold");
+    var _ =
+        client
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+                update,
+                Duration.ofSeconds(1));
+    scenario.runFor(Duration.ofSeconds(2));
+    ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
+    westWorker.getClient().failOverByForce();
+    Futures.logUnexpectedFailure(startQuery(westWorker.getClient()));
+    scenario.runFor(Duration.ofMillis(100));
+
+    PollWorkflowTaskQueueResponse task = westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+
+    assertThat(task.getQueriesCount()).isZero();
+    assertThatThrownBy(() -> westWorker.completeTask(westWorker.createCompletion(task)))
+        .hasMessageContaining("it is discarded");
+    assertThat(westWorker.getClient().getHistory(WORKFLOW_ID, "")).hasSize(4);
+    assertThat(westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE).hasQuery()).isTrue();
+  }
+
+  private CompletableFuture<PollWorkflowTaskQueueResponse> startCorePoll() {
     var poll =
         PollWorkflowTaskQueueRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
@@ -271,12 +291,7 @@ class QueryTaskTest {
             .build();
     var headers = new CallHeaders("temporal-python", true, "", true);
     ApiChannel channel = scenario.getSite("east").getBalancer().openChannel(headers);
-    var task =
-        channel.call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll, QUERY_TIMEOUT);
-
-    Futures.logUnexpectedFailure(startQuery(client));
-
-    return scenario.getScheduler().awaitResult(task);
+    return channel.call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll, QUERY_TIMEOUT);
   }
 
   @Test
@@ -339,17 +354,24 @@ class QueryTaskTest {
         .isOne();
   }
 
-  /** Terminates the run and starts another, in one transition if {@code isAtomic}. */
-  private String replaceRun(ScenarioClient sender, boolean isAtomic) {
-    if (!isAtomic) {
-      sender.terminateWorkflow(WORKFLOW_ID);
+  /** Closes the run and starts another, in one transition if {@code isAtomic}. */
+  private static String closeAndRestartRun(ManualWorker closer, boolean isAtomic) {
+    var completion = closer.createCompletion(closer.pollWorkflowTask(RequestFactory.TASK_QUEUE));
+    Command.Builder command = completion.addCommandsBuilder();
+    if (isAtomic) {
+      command
+          .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
+          .getContinueAsNewWorkflowExecutionCommandAttributesBuilder();
+    } else {
+      command
+          .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
+          .getCompleteWorkflowExecutionCommandAttributesBuilder();
     }
-    var start =
-        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
-            .setWorkflowIdConflictPolicy(
-                WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING)
-            .build();
-    return sender.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start).getRunId();
+    closer.completeTask(completion);
+    ScenarioClient sender = closer.getClient();
+    return isAtomic
+        ? sender.describeRun(WORKFLOW_ID, "").getWorkflowExecutionInfo().getExecution().getRunId()
+        : sender.startWorkflow(WORKFLOW_ID);
   }
 
   private NetworkFault holdReplicationOfCentral() {

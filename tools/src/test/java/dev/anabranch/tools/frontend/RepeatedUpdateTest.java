@@ -9,7 +9,6 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
@@ -18,13 +17,11 @@ import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
-import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.errordetails.v1.WorkflowExecutionAlreadyStartedFailure;
 import io.temporal.api.protocol.v1.Message;
 import io.temporal.api.update.v1.Acceptance;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
-import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
@@ -208,31 +205,6 @@ class RepeatedUpdateTest {
                     .setId("acceptance")
                     .setProtocolInstanceId(message.getProtocolInstanceId())
                     .setBody(Any.pack(acceptance))));
-  }
-
-  @Test
-  void waitForAStrandedUpdateIsUnavailableUntilItHasItsResult() {
-    scenario.getSite("west").startWorker();
-    String runId = startChain();
-    scenario.awaitReplication();
-    NetworkFault hold = scenario.getSite("east").holdReplication();
-    var outcome = sendUpdate(update).getOutcome();
-    west.failOverByForce();
-    west.signalWorkflow(WORKFLOW_ID, "scanned");
-    var poll = PollWorkflowExecutionUpdateRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
-    poll.getUpdateRefBuilder()
-        .setUpdateId(update.getRequest().getMeta().getUpdateId())
-        .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId));
-    poll.getWaitPolicyBuilder()
-        .setLifecycleStage(
-            UpdateWorkflowExecutionLifecycleStage
-                .UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED);
-    var method = WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod();
-
-    assertFailsWith(Code.UNAVAILABLE, () -> west.callOnce(method, poll.build()));
-    continueAsNew(west, runId);
-    hold.heal();
-    assertThat(west.call(method, poll.build()).getOutcome()).isEqualTo(outcome);
   }
 
   @Test

@@ -50,8 +50,6 @@ final class StableHistoryInvariant implements Invariant {
   /** The page tokens that continue the history of a worker's task. */
   private final Set<ByteString> taskPageTokens = new HashSet<>();
 
-  private final Set<ByteString> queryTaskPageTokens = new HashSet<>();
-
   /** The workflow IDs of the eviction tasks that workers have received. */
   private final Set<String> evictionTokens = new HashSet<>();
 
@@ -92,10 +90,6 @@ final class StableHistoryInvariant implements Invariant {
     if (continuesTask && !page.getNextPageToken().isEmpty()) {
       taskPageTokens.add(page.getNextPageToken());
     }
-    boolean isQueryTask = queryTaskPageTokens.contains(request.getNextPageToken());
-    if (isQueryTask && !page.getNextPageToken().isEmpty()) {
-      queryTaskPageTokens.add(page.getNextPageToken());
-    }
     List<HistoryEvent> events = new ArrayList<>(page.getHistory().getEventsList());
     if (events.isEmpty()) {
       return;
@@ -122,8 +116,7 @@ final class StableHistoryInvariant implements Invariant {
       candidateRuns.addAll(runs.values());
     }
     verify(
-        candidateRuns.stream()
-            .anyMatch(run -> containsEvents(run, events, continuesTask, isQueryTask, isWhole)),
+        candidateRuns.stream().anyMatch(run -> containsEvents(run, events, continuesTask, isWhole)),
         "%s returned events %s to %s of %s, which no branch that won during the call has",
         call.site(),
         events.getFirst().getEventId(),
@@ -190,13 +183,10 @@ final class StableHistoryInvariant implements Invariant {
   }
 
   private static boolean containsEvents(
-      RunEvent run,
-      List<HistoryEvent> events,
-      boolean continuesTask,
-      boolean isQueryTask,
-      boolean isWhole) {
+      RunEvent run, List<HistoryEvent> events, boolean continuesTask, boolean isWhole) {
+
     List<HistoryEvent> storedEvents =
-        continuesTask ? TransientEvents.removeTransientSuffix(run, events, isQueryTask) : events;
+        continuesTask ? TransientEvents.removeTransientSuffix(run, events) : events;
     if (storedEvents.isEmpty()) {
       return true;
     }
@@ -210,9 +200,6 @@ final class StableHistoryInvariant implements Invariant {
   private void recordTask(CallRecord call, PollWorkflowTaskQueueResponse task) {
     if (!task.getNextPageToken().isEmpty()) {
       taskPageTokens.add(task.getNextPageToken());
-      if (TransientEvents.isQueryTask(task)) {
-        queryTaskPageTokens.add(task.getNextPageToken());
-      }
     }
     if (CacheEvictions.isEvictionToken(task.getWorkflowExecution().getWorkflowId())) {
       evictionTokens.add(task.getWorkflowExecution().getWorkflowId());

@@ -100,8 +100,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
     DispatchedTask dispatch = requireNonNull(DispatchedTask.findTask(task, ledger));
     RunEvent lastEvent = dispatch.getLastEvent();
     List<HistoryEvent> history = lastEvent.getHistory();
-    List<HistoryEvent> storedEvents =
-        TransientEvents.removeTransientSuffix(lastEvent, events, TransientEvents.isQueryTask(task));
+    List<HistoryEvent> storedEvents = TransientEvents.removeTransientSuffix(lastEvent, events);
     verify(
         storedEvents.equals(history),
         "the task of %s was decided from %s events that differ from its %s events",

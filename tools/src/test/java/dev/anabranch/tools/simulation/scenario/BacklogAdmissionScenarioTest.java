@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saturated node refuses each kind of start on a task queue whose tasks wait long. */
 final class BacklogAdmissionScenarioTest extends MemoryFixture {

@@ -54,10 +54,12 @@ class UpdateScenarioTest {
   }
 
   @Test
-  void acceptedUpdateOfALosingBranchIsCarriedOverOnce() {
-    NetworkFault hold = scenario.getSite("east").holdReplication();
+  void acceptedUpdateBeforeAStrandedTailAppliesOnce() {
+
     UpdateWorkflowExecutionRequest update = createUpdate("reroute");
     Outcome outcome = sendUpdate(east, update);
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    east.signalWorkflow(WORKFLOW_ID, "stranded");
     west.failOverByForce();
     west.signalWorkflow(WORKFLOW_ID, "scanned");
     hold.heal();

@@ -4,6 +4,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_C
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -134,7 +135,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
             .getRequests()
             .createSchedule("nightly", Payloads.getDefaultInstance(), Duration.ofDays(1), 1));
     scenario.awaitReplication();
-    east.holdReplication();
+    holdReplicationToWest();
     client.call(
         WorkflowServiceGrpc.getPatchScheduleMethod(),
         PatchScheduleRequest.newBuilder()
@@ -165,8 +166,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
       String targetSite, boolean hasRunId, boolean killsEast) {
     scenario.runFor(Duration.ofSeconds(1));
     east.startWorker();
-    NetworkFault hold =
-        scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+    NetworkFault hold = holdReplicationToWest();
     String runId = west.getClient().startWorkflow(WORKFLOW_ID);
     east.getClient().awaitResult(WORKFLOW_ID);
     scenario.awaitReplication(List.of("east", "central"));
@@ -212,7 +212,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
       east.getClient().terminateWorkflow(WORKFLOW_ID);
       scenario.awaitReplication();
     }
-    NetworkFault hold = east.holdReplication();
+    NetworkFault hold = holdReplicationToWest();
     if (!isCloseReplicated) {
       west.getClient().terminateWorkflow(WORKFLOW_ID);
     }
@@ -238,7 +238,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
   void descriptionDoesNotNameARunThatAResetHasReplacedByAChain() {
     String runId =
         startReplicatedWithWorker(AWAIT_RELEASE, new Step.ContinueAsNew(), AWAIT_RELEASE);
-    NetworkFault hold = east.holdReplication();
+    NetworkFault hold = holdReplicationToWest();
     var execution = RequestFactory.createExecution(WORKFLOW_ID, "");
     west.getClient()
         .call(
@@ -263,23 +263,32 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     assertThat(run.getExecution().getRunId()).isNotEqualTo(runId).isEqualTo(getCurrentRunId(east));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The replica answers in place of an unreachable active site",
-      withExceptions = AssertionError.class)
-  void replacedRunIsNotDescribedWhileTheActiveSiteIsUnreachable() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedRunIsNotDescribedWhileTheActiveSiteIsUnreachable(boolean isIsolated) {
     startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
+    holdReplicationToWest();
     west.getClient().terminateWorkflow(WORKFLOW_ID);
     west.getClient().startWorkflow(WORKFLOW_ID);
-    east.killNodes();
+    if (isIsolated) {
+      west.isolate();
+      scenario.runFor(Duration.ofSeconds(30));
+    } else {
+      east.killNodes();
+    }
 
     assertThat(catchApiException(() -> getCurrentRunId(west)).getCode())
         .isEqualTo(Code.UNAVAILABLE);
   }
 
+  /** Central still confirms control operations. */
+  @CanIgnoreReturnValue
+  private NetworkFault holdReplicationToWest() {
+    return scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+  }
+
   @Test
-  void replicaDescribesAChainThatHasContinuedOrWhoseActiveSiteIsDown() {
+  void replicaDescribesAChainThatHasContinuedAndANamedRunWhoseActiveSiteIsDown() {
     String runId =
         startReplicatedWithWorker(AWAIT_RELEASE, new Step.ContinueAsNew(), AWAIT_RELEASE);
     east.holdReplication();
@@ -289,8 +298,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     assertThat(getCurrentRunId(west)).isEqualTo(runId);
 
     east.killNodes();
-
-    assertThat(getCurrentRunId(west)).isEqualTo(runId);
+    assertThat(describeRun(west, runId).getExecution().getRunId()).isEqualTo(runId);
   }
 
   @Test
@@ -299,7 +307,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     var signal = east.getClient().signalWorkflow(WORKFLOW_ID, "tracking");
     west.getClient().failOverByForce();
-    // Until then, the active site itself answers UNAVAILABLE.
+
     scenario.runFor(Duration.ofSeconds(121));
 
     ApiException retryError =
@@ -310,7 +318,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
 
     assertThat(retryError.getCode()).isEqualTo(Code.UNAVAILABLE);
     assertThat(catchApiException(() -> sendSignal(east, "tracking")).getCode())
-        .isEqualTo(Code.NOT_FOUND);
+        .isEqualTo(Code.UNAVAILABLE);
   }
 
   /** A Core client retries an error for only 10 s, and follows page tokens without a limit. */
@@ -319,8 +327,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
   void waitForAResultOutlastsTheLagWithoutAnError(boolean hasRunId) {
     scenario.runFor(Duration.ofSeconds(1));
     east.startWorker();
-    NetworkFault hold =
-        scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+    NetworkFault hold = holdReplicationToWest();
     String runId = west.getClient().startWorkflow(WORKFLOW_ID);
     var request =
         scenario

@@ -7,14 +7,11 @@ import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXC
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
-import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.CommandType;
-import io.temporal.api.enums.v1.EventType;
-import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
@@ -38,44 +35,6 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
 
   private final UpdateWorkflowExecutionRequest update =
       scenario.getRequests().createUpdate(WORKFLOW_ID, "reroute");
-
-  @Test
-  void strandedUpdateThatIsRepeatedAfterAResetIsAccepted() {
-    startReplicatedWithWorker(STEPS);
-    east.holdReplication();
-    sendUpdate(east);
-    central.getClient().failOverByForce();
-    central.startWorker();
-    resetToLastTask(central);
-    sendUpdate(central);
-    continueAsNew(central);
-
-    finishScenario();
-
-    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
-    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
-  }
-
-  @Test
-  void strandedUpdateThatIsRepeatedWithItsStartIsAccepted() {
-    var start =
-        scenario
-            .getRequests()
-            .createStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(STEPS)));
-    east.holdReplication();
-    east.startWorker();
-    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
-    sendUpdate(east);
-    central.getClient().failOverByForce();
-    central.startWorker();
-    central.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
-    sendUpdate(central);
-
-    finishScenario();
-
-    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
-    assertThat(getStatus(west).getDroppedInputCount()).isZero();
-  }
 
   @Test
   void updateThatAResetInheritedIsRecognizedInTheNextRun() {
@@ -135,48 +94,6 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
                 .addResetReapplyExcludeTypes(RESET_REAPPLY_EXCLUDE_TYPE_UPDATE)
                 .addResetReapplyExcludeTypes(RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL)
                 .build());
-  }
-
-  @Test
-  void reinjectedUpdateIsNoRetryOfAnEqualUpdateOfTheNextChain() {
-    startReplicatedWithWorker(AWAIT_RELEASE);
-    east.holdReplication();
-    sendUpdate(east);
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
-            scenario
-                .getRequests()
-                .createStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(STEPS)))
-                .toBuilder()
-                .setWorkflowIdConflictPolicy(
-                    WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING)
-                .build());
-    sendUpdate(east);
-    central.getClient().failOverByForce();
-    central.startWorker();
-    sendSignal(central, "fork");
-    finishScenario();
-
-    assertThat(listInputOutcomes(west))
-        .containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED, InputOutcome.INPUT_OUTCOME_DROPPED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 300})
-  void terminationBehindAnUpdateAndSignalsNeedsNoWorker(int signalCount) {
-    startReplicatedWithWorker(STEPS);
-    east.holdReplication();
-    sendUpdate(east);
-    IntStream.range(0, signalCount).forEach(_ -> sendSignal(east, "tracking"));
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    central.getClient().failOverByForce();
-    sendSignal(central, "fork");
-
-    finishScenario();
-
-    assertThat(getEvents(central, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
-    assertThat(getSignals(central)).hasSize(signalCount + 1);
   }
 
   @ParameterizedTest

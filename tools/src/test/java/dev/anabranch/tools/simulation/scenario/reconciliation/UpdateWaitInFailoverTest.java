@@ -19,9 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpdateWaitInFailoverTest extends ThreeSiteFixture {
   @ParameterizedTest
   @ValueSource(strings = {"central", "west"})
-  void waitForAStrandedUpdateIsNeverNotFound(String clientSite) {
+  void waitForAnAcknowledgedUpdateIsNeverNotFound(String clientSite) {
     startReplicatedWithWorker(AWAIT_RELEASE);
-    east.holdReplication();
+    holdReplication(east, scenario.getSite(clientSite));
     var update =
         east.getClient()
             .call(
@@ -55,6 +55,6 @@ class UpdateWaitInFailoverTest extends ThreeSiteFixture {
     assertThat(codes)
         .map(code -> scenario.getScheduler().awaitResult(code))
         .isSubsetOf(Code.OK, Code.UNAVAILABLE)
-        .contains(Code.UNAVAILABLE);
+        .endsWith(Code.OK);
   }
 }
