@@ -2,13 +2,13 @@ package dev.anabranch.tools.simulation.scenario;
 
 import static dev.anabranch.tools.simulation.scenario.AbandonedChildScenarioTest.assertDescendantsAreTerminated;
 import static dev.anabranch.tools.simulation.scenario.AbandonedChildScenarioTest.startDescendants;
-import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.startWorkflow;
 
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 final class DeletedOrphanScenarioTest {
   private static final Duration DELIVERY_DELAY = Duration.ofSeconds(15);
+
+  private static final int PARTITION_COUNT = 3;
 
   enum Deletion {
     FIRST_RUN,
@@ -35,19 +37,33 @@ final class DeletedOrphanScenarioTest {
       Deletion deletion, int stopCount, String tombstoneRetention) {
     Scenario scenario =
         Scenario.start(
-            SMALL.withConfigValue("reconciliation.tombstone-retention", tombstoneRetention));
-    startWorkflow(scenario, "shipment", "Shipment");
+            ScenarioOptions.DEFAULT
+                .withPartitionCount(PARTITION_COUNT)
+                .withConfigValue("reconciliation.tombstone-retention", tombstoneRetention));
+    scenario.runFor(DELIVERY_DELAY);
+    PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
+    String parentId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "shipment-" + index)
+            .filter(id -> !leaders.findLeader(id).equals(leaders.findLeader("leg")))
+            .findFirst()
+            .orElseThrow();
+    startWorkflow(scenario, parentId, "Shipment");
     scenario.awaitReplication();
     ScenarioClient east = scenario.getSite("east").getClient();
-    DeclaredLoss.holdReplicationTo(scenario, "west");
+    SimulatedSite west = scenario.getSite("west");
+    leaders.holdReplicationToWest(parentId);
     startDescendants(east, stopCount);
     scenario.runFor(DELIVERY_DELAY);
     deleteChildRuns(scenario, east, deletion);
     scenario.runFor(DELIVERY_DELAY.multipliedBy(2));
 
-    DeclaredLoss.rollBackWorkflow(scenario, "west", "shipment");
+    scenario.waitUntil(
+        "a purge at west", () -> west.getCounterTotal("anabranch.retention.purges") > 0);
 
-    assertDescendantsAreTerminated(scenario, scenario.getSite("west").getClient(), stopCount);
+    DeclaredLoss.rollBackWorkflow(scenario, "west", parentId);
+
+    assertDescendantsAreTerminated(scenario, west.getClient(), stopCount);
     if (tombstoneRetention.equals("2s")) {
       for (SimulatedSite site : scenario.getSites()) {
         scenario.waitUntil(

@@ -5,6 +5,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import java.util.List;
 
 /** Finds the partition leaders at east, so that a test can strand one workflow and not another. */
 public record PartitionLeaders(Scenario scenario, int partitionCount) {
@@ -15,15 +16,32 @@ public record PartitionLeaders(Scenario scenario, int partitionCount) {
         .holdFrames(Route.matchReplication().and(route -> route.source().equals(leader)));
   }
 
+  /** Central still confirms the workflow's transitions, and relays none to west. */
+  public void holdReplicationToWest(String workflowId) {
+    for (String site : List.of("east", "central")) {
+      NodeId leader = findLeader(site, workflowId);
+      scenario
+          .getNetwork()
+          .holdFrames(
+              Route.matchReplication()
+                  .and(Route.matchOneWay(site, "west"))
+                  .and(route -> route.source().equals(leader)));
+    }
+  }
+
   public NodeId findLeader(String workflowId) {
-    SimulatedSite east = scenario.getSite("east");
-    String namespaceId = east.getClient().describeNamespace().getNamespace().getId();
+    return findLeader("east", workflowId);
+  }
+
+  private NodeId findLeader(String siteName, String workflowId) {
+    SimulatedSite site = scenario.getSite(siteName);
+    String namespaceId = site.getClient().describeNamespace().getNamespace().getId();
     GroupId group = new WorkflowKey(namespaceId, workflowId).getGroupId(partitionCount);
-    return east.getNodes()
+    return site.getNodes()
         .getFirst()
         .findNode()
         .getMembership()
         .getRouter()
-        .findLeader("east", group);
+        .findLeader(siteName, group);
   }
 }

@@ -15,6 +15,7 @@ import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +35,7 @@ class PurgeCasesTest extends ThreeSiteFixture {
   @Test
   void earlierPurgedChildIsNotFoundAlthoughALaterVersionStartedItAndLost() {
     startParent();
-    strandNextTransition(east, CHILD_ID);
+    Supplier<NetworkFault> eastHold = strandNextTransition(east, CHILD_ID);
     String childRunId = runChild(east);
     east.getClient().startWorkflow(CHILD_ID, AWAIT_RELEASE);
     east.getClient().awaitEvents(CHILD_ID, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
@@ -42,8 +43,7 @@ class PurgeCasesTest extends ThreeSiteFixture {
     central.getClient().failOverByForce();
     assertThat(awaitChild(central)).isEqualTo(childRunId);
     central.killNodes();
-    scenario.runFor(Duration.ofSeconds(1));
-    scenario.getNetwork().healAll();
+    eastHold.get().heal();
     east.getClient().failOverByForce();
     east.getClient().signalWorkflow(CHILD_ID, "wins");
     deleteRun(east, CHILD_ID, childRunId);

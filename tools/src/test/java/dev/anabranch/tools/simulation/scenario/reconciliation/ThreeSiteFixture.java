@@ -49,6 +49,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Three sites of one node each, active at east, and the steps that the failover cases share. */
 abstract class ThreeSiteFixture {
@@ -302,9 +303,13 @@ abstract class ThreeSiteFixture {
   }
 
   /** Holds the replication of {@code site} from its next transition of {@code workflowId} on. */
-  void strandNextTransition(SimulatedSite site, String workflowId) {
+  Supplier<NetworkFault> strandNextTransition(SimulatedSite site, String workflowId) {
     long earlierCount = countTransitions(workflowId);
-    runAfterCommit(() -> countTransitions(workflowId) > earlierCount, site::holdReplication);
+    CompletableFuture<NetworkFault> hold = new CompletableFuture<>();
+    runAfterCommit(
+        () -> countTransitions(workflowId) > earlierCount,
+        () -> hold.complete(site.holdReplication()));
+    return hold::resultNow;
   }
 
   long countTransitions(String workflowId) {
