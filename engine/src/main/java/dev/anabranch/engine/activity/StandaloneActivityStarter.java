@@ -3,6 +3,7 @@ package dev.anabranch.engine.activity;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartIndex;
 import dev.anabranch.engine.run.StartRequests;
@@ -10,7 +11,6 @@ import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.WorkflowLimits;
@@ -39,7 +39,7 @@ public final class StandaloneActivityStarter {
       Decision decision,
       StartActivityExecutionRequest request,
       SearchAttributes indexFields,
-      InputIndex table) {
+      RequestTable table) {
     checkRequest(request, decision.getLimits());
     StartWorkflowExecutionRequest.Builder start =
         StartRequests.validateRequest(decision, toWorkflowRequest(decision, request)).toBuilder();

@@ -6,10 +6,10 @@ import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAI
 
 import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
@@ -69,7 +69,7 @@ public final class ChildModes {
    * @param inputs has the IDs that {@link #listInputIds} returns
    */
   public static boolean receiveCommand(
-      Decision decision, WorkflowMessage command, InputIndex inputs) {
+      Decision decision, WorkflowMessage command, RequestTable inputs) {
     String startId = command.getChildMessageId();
     ChildMode mode = requireKnownMode(command.getChildModeCommand());
     WorkflowState state = decision.getState();
@@ -108,7 +108,7 @@ public final class ChildModes {
     return message.getMode();
   }
 
-  private static boolean hasChain(WorkflowState state, String startId, InputIndex inputs) {
+  private static boolean hasChain(WorkflowState state, String startId, RequestTable inputs) {
     return startId.equals(ChainOrigins.getStartId(state.getRun()))
         || startId.equals(ChainOrigins.getStartId(state.getDeletedRun()))
         || Suspensions.isSuspended(state, startId)

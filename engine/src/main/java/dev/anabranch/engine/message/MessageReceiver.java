@@ -8,13 +8,13 @@ import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.protocol.FormatVersions;
@@ -51,7 +51,7 @@ public final class MessageReceiver {
    * @param inputs has the IDs that {@link #listInputIds} returns
    */
   public static MessageReply receiveMessage(
-      Decision decision, WorkflowMessage message, InputIndex inputs) {
+      Decision decision, WorkflowMessage message, RequestTable inputs) {
     InputReceipt.Builder receipt = createReceipt(decision, message);
     String inputId = receipt.getInputId();
     return switch (message.getBodyCase()) {
@@ -155,7 +155,7 @@ public final class MessageReceiver {
    * chain: re-injection found no run for it, or it went to a child that this chain has replaced.
    */
   private static boolean requiresRedelivery(
-      Decision decision, WorkflowMessage message, InputOccurrence earlier, InputIndex inputs) {
+      Decision decision, WorkflowMessage message, InputOccurrence earlier, RequestTable inputs) {
     RunState run = decision.getRun();
     if (!Runs.isOpen(run)
         || !isTarget(decision, message)

@@ -4,10 +4,10 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DISCARDED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.RunState;
@@ -44,7 +44,7 @@ final class LostOperations {
 
   /** Appends the record of {@code input}, which is dropped unless the winner has its effect. */
   static InputDisposition recordAcknowledged(
-      Decision decision, WorkflowInput input, InputIndex inputs) {
+      Decision decision, WorkflowInput input, RequestTable inputs) {
     WorkflowInput.Builder copy = input.toBuilder();
     InputReceipt.Builder receipt = copy.getReceiptBuilder().clearAwaitedConfirmation();
     if (hasEffect(decision.getState(), input, inputs)) {
@@ -57,7 +57,7 @@ final class LostOperations {
   }
 
   /** Recognizes a repetition of {@code input} that has another input ID. */
-  private static boolean hasEffect(WorkflowState state, WorkflowInput input, InputIndex inputs) {
+  private static boolean hasEffect(WorkflowState state, WorkflowInput input, RequestTable inputs) {
     InputReceipt receipt = input.getReceipt();
     HistoryEvent event = input.getEvent();
     RunState run = state.getRun();

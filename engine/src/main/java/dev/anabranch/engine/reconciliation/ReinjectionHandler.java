@@ -9,13 +9,13 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.message.LostMessages;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.signal.RefusedSignals;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
@@ -118,7 +118,7 @@ public final class ReinjectionHandler {
   public static InputDisposition reinjectInput(
       Decision decision,
       WorkflowInput input,
-      InputIndex inputs,
+      RequestTable inputs,
       List<HistoryEvent> history,
       long lossVersion) {
     InputReceipt receipt = input.getReceipt();

@@ -6,7 +6,6 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.CallReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -28,7 +27,7 @@ public final class RequestReceipts {
                     .setResult(result.toByteString())));
   }
 
-  public static <R> @Nullable R findResult(InputIndex table, String key, Parser<R> parser) {
+  public static <R> @Nullable R findResult(RequestTable table, String key, Parser<R> parser) {
     InputOccurrence entry = table.findInput(key);
     try {
       return entry == null ? null : parser.parseFrom(entry.getCallResult());

@@ -15,10 +15,10 @@ import dev.anabranch.engine.child.InheritedChildren;
 import dev.anabranch.engine.child.ParentClosePolicies;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.ExternalCommandHandler;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.engine.state.Times;
@@ -61,7 +61,10 @@ public final class ResetHandler {
    * Returns the ID of the new run. {@code table} must have the request's {@link InputIds#forStart}.
    */
   public static String reset(
-      Decision decision, ResetWorkflowExecutionRequest request, ResetBase base, InputIndex table) {
+      Decision decision,
+      ResetWorkflowExecutionRequest request,
+      ResetBase base,
+      RequestTable table) {
     if (request.getRequestId().isEmpty()) {
       throw Errors.createInvalidArgument("RequestId is not set on request.");
     }

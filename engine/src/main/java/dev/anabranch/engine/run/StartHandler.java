@@ -11,9 +11,9 @@ import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_P
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.child.Orphans;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
@@ -38,7 +38,7 @@ public final class StartHandler {
 
   /** {@code table} must have {@link InputIds#forStart} of the request's ID. */
   public static StartResult startWorkflow(
-      Decision decision, StartWorkflowExecutionRequest clientRequest, InputIndex table) {
+      Decision decision, StartWorkflowExecutionRequest clientRequest, RequestTable table) {
     StartWorkflowExecutionRequest request = StartRequests.validateRequest(decision, clientRequest);
     StartResult earlierResult =
         StartIndex.findResult(decision.getState(), request.getRequestId(), table);

@@ -2,9 +2,9 @@ package dev.anabranch.engine.run;
 
 import com.google.common.collect.ImmutableSet;
 import dev.anabranch.engine.request.RequestReceipts;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.RequestResult;
@@ -24,7 +24,7 @@ public final class StartIndex {
 
   /** Returns the result that the request {@code requestId} has had on the branch, if any. */
   public static @Nullable StartResult findResult(
-      WorkflowState state, String requestId, InputIndex table) {
+      WorkflowState state, String requestId, RequestTable table) {
     for (RunState run : List.of(state.getRun(), state.getDeletedRun())) {
       StartResult result = StartHandler.findEarlierResult(run, requestId);
       if (result != null) {

@@ -5,10 +5,10 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import com.google.protobuf.Empty;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.request.RequestReceipts;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.CompletedUpdate;
@@ -47,7 +47,7 @@ public final class UpdateIndex {
 
   /** Returns the newest entry of the update that is valid for {@code run}, if there is one. */
   public static @Nullable UpdateDelivery findDelivery(
-      RunState run, String updateId, InputIndex table) {
+      RunState run, String updateId, RequestTable table) {
     List<String> originRunIds = listOriginRunIds(run, updateId);
     List<AncestorOrigin> ancestors = run.getOrigin().getRequestScope().getAncestorsList();
     for (int index = 0; index < originRunIds.size(); index++) {
@@ -71,7 +71,7 @@ public final class UpdateIndex {
 
   /** Returns the entry of the update if the run {@code originRunId} or a successor has taken it. */
   public static @Nullable UpdateDelivery findDeliveryOfOrigin(
-      String originRunId, String updateId, InputIndex table) {
+      String originRunId, String updateId, RequestTable table) {
     InputOccurrence copy = table.findInput(InputIds.forResetUpdate(originRunId, updateId));
     if (copy != null) {
       return new UpdateDelivery(originRunId, copy.getTransitionId(), List.of(originRunId));

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -54,7 +54,7 @@ public final class InputLookup {
   }
 
   /** Returns the committed request table of the winning branch. Its lookups block. */
-  public static InputIndex openTable(WorkflowRows rows) {
+  public static RequestTable openTable(WorkflowRows rows) {
     Branch winner = rows.readTree().getWinningBranch();
     return inputId -> selectOccurrence(rows.readInputOccurrences(inputId), winner);
   }

@@ -3,11 +3,11 @@ package dev.anabranch.server.update;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.request.RequestReceipts;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateDelivery;
 import dev.anabranch.engine.update.UpdateHandler;
@@ -114,7 +114,7 @@ final class UpdateAdmission {
   }
 
   private Attempt locateUpdate(
-      Decision decision, @Nullable RequestResult receipt, InputIndex table) {
+      Decision decision, @Nullable RequestResult receipt, RequestTable table) {
     UpdateDelivery accepted =
         receipt == null
             ? null

@@ -3,6 +3,7 @@ package dev.anabranch.server.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.run.RunDescriptions;
@@ -12,7 +13,6 @@ import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.versioning.VersionIds;
@@ -77,7 +77,7 @@ final class ExecutionHandlers {
       LeaderCall call,
       WorkflowTransaction update,
       StartWorkflowExecutionRequest request,
-      InputIndex table) {
+      RequestTable table) {
     Decision decision = update.getDecision();
     String eagerVersionId = VersionIds.fromOptions(request.getEagerWorkerDeploymentOptions());
     StartResult result = StartHandler.startWorkflow(decision, request, table);

@@ -235,6 +235,10 @@ public final class LeaderCall {
     return leader.taskStarter();
   }
 
+  RefusalTable getRefusals() {
+    return leader.refusals();
+  }
+
   QueryRegistry getQueries() {
     return leader.queries();
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.workflow;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
@@ -8,8 +9,11 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.frontend.RefusalSlot;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.UpdateRejected;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
@@ -92,6 +96,16 @@ final class RefusalTable {
     session.put(
         PartitionTable.REFUSAL.startKey().addInt(getIndex(requestHash)).build(),
         slot.build().toByteArray());
+  }
+
+  /** Records the updates that the workflow task of {@code decision} has just rejected. */
+  void recordRejections(WorkflowKey key, Decision decision, String callId) {
+    RunState run = Iterables.getFirst(decision.getSupersededRuns(), decision.getRun());
+    for (UpdateRejected rejected : run.getRejectedUpdatesList()) {
+      var request = UpdateWorkflowExecutionRequest.newBuilder();
+      request.getRequestBuilder().getMetaBuilder().setUpdateId(rejected.getUpdateId());
+      recordRefusal(key, request.build(), callId);
+    }
   }
 
   private RefusalSlot getSlot(long requestHash) {

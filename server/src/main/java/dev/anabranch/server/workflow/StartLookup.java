@@ -3,11 +3,11 @@ package dev.anabranch.server.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartIndex;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.server.partition.Partition;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record StartLookup(LeaderCall call, String requestId) {
   /** Like {@link LeaderCall#updateWorkflow}. */
   public <R> CompletableFuture<R> decideStart(
-      BiFunction<WorkflowTransaction, InputIndex, R> handler) {
+      BiFunction<WorkflowTransaction, RequestTable, R> handler) {
     return call.isRetry() ? decideAfterScan(handler) : decideWithEntry(null, handler);
   }
 
@@ -43,7 +43,7 @@ public record StartLookup(LeaderCall call, String requestId) {
   }
 
   private <R> CompletableFuture<R> decideAfterScan(
-      BiFunction<WorkflowTransaction, InputIndex, R> handler) {
+      BiFunction<WorkflowTransaction, RequestTable, R> handler) {
     Partition partition = call.getPartition();
     return partition
         .getWriteLease()
@@ -61,7 +61,7 @@ public record StartLookup(LeaderCall call, String requestId) {
 
   private <R> CompletableFuture<R> decideWithEntry(
       @Nullable InputOccurrence derivedEntry,
-      BiFunction<WorkflowTransaction, InputIndex, R> handler) {
+      BiFunction<WorkflowTransaction, RequestTable, R> handler) {
     String startKey = InputIds.forStart(requestId);
     return call.updateWorkflow(
         List.of(startKey),

@@ -41,7 +41,9 @@ final class WorkflowTaskHandlers {
   private WorkflowTaskHandlers() {}
 
   static void registerHandlers(WorkflowEndpoint endpoint) {
-    endpoint.register(WorkflowMethods.COMPLETE_WORKFLOW_TASK, WorkflowTaskHandlers::completeTask);
+    endpoint.register(
+        WorkflowMethods.COMPLETE_WORKFLOW_TASK,
+        (call, request) -> call.getRefusals().runAfterLoad(() -> completeTask(call, request)));
     endpoint.register(WorkflowMethods.FAIL_WORKFLOW_TASK, WorkflowTaskHandlers::failTask);
     endpoint.register(WorkflowMethods.RESET_STICKY_QUEUE, WorkflowTaskHandlers::resetStickyQueue);
   }
@@ -109,6 +111,7 @@ final class WorkflowTaskHandlers {
       call.ignorePollers();
       return CompletableFuture.failedFuture(rejection);
     }
+    call.getRefusals().recordRejections(call.getKey(), update.getDecision(), call.getCallId());
     call.getQueries().answerQueries(update, request.getQueryResultsMap());
     if (mustEvict) {
       call.ignorePollers();

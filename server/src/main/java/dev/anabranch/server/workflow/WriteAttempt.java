@@ -55,7 +55,8 @@ final class WriteAttempt {
             Code.UNAVAILABLE, "Another attempt of this request has been refused.");
       }
     }
-    isAdmitted = true;
+    // A decision that only looks the request up does not cover the one that applies it.
+    isAdmitted |= update.getDecision().hasRecords();
     return result;
   }
 

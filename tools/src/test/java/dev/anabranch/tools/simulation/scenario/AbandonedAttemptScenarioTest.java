@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.scenario;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -93,6 +94,22 @@ final class AbandonedAttemptScenarioTest {
     resumeNode(pausedNode);
 
     assertThat(countSignals()).isZero();
+  }
+
+  @Test
+  void rejectedUpdateReachesNoWorkerWhenANodeResumes() {
+    startWorkflow();
+    String queueName = RequestFactory.TASK_QUEUE.getName();
+    var update = requests.createUpdate(WORKFLOW_ID, "hold");
+    SimulatedNode pausedNode = abandonAttempts(false, getUpdateWorkflowExecutionMethod(), update);
+    var response = client.getChannel().callWithRetries(getUpdateWorkflowExecutionMethod(), update);
+    scenario.runFor(Duration.ofMillis(100));
+    ManualTasks.completeTask(client, queueName, List.of());
+    assertThat(scenario.getScheduler().awaitResult(response).getOutcome().hasFailure()).isTrue();
+
+    resumeNode(pausedNode);
+
+    assertThat(client.describeRun(WORKFLOW_ID, "").hasPendingWorkflowTask()).isFalse();
   }
 
   @Test

@@ -1,11 +1,15 @@
-package dev.anabranch.engine.state;
+package dev.anabranch.engine.request;
 
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import org.jspecify.annotations.Nullable;
 
-/** The inputs of one branch. */
+/**
+ * The requests that one branch of a workflow ID has stored, under the keys of {@link InputIds}.
+ * {@link RequestRows} derives the entries.
+ */
 @FunctionalInterface
-public interface InputIndex {
+public interface RequestTable {
   /** Returns the last record of {@code inputId} on the branch, if it has one. */
   @Nullable InputOccurrence findInput(String inputId);
 
