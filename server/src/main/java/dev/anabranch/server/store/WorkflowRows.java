@@ -237,11 +237,6 @@ public final class WorkflowRows {
     return occurrences;
   }
 
-  private byte[] getInputPrefixEnd(String prefix) {
-    String successor = prefix.substring(0, prefix.length() - 1) + (char) ('/' + 1);
-    return PartitionTable.INPUT.startKey(key).addString(successor).build();
-  }
-
   /** Returns the newest input occurrences before {@code id} that fit in {@code maxBytes}. */
   public List<PurgedInput> readInputsBefore(TransitionId id, int maxBytes) {
     Queue<PurgedInput> oldestFirst =

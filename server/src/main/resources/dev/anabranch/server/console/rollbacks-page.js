@@ -77,7 +77,7 @@ function createRollbackRow(view, record) {
     createOutcomeList(
       record.inputs.map((input) => [
         input.signalName || formatConstant(input.eventType),
-        input.outcome,
+        input.reopenedRun ? "INPUT_OUTCOME_REOPENED_RUN" : input.outcome,
       ]),
     ),
   ]);

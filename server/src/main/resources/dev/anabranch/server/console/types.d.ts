@@ -158,7 +158,7 @@ interface RollbackRecord {
   eventCount: string;
   steps: { activityType: string; outcome: string }[];
   unfinishedSteps: { activityType: string; outcome: string }[];
-  inputs: { eventType: string; signalName: string; outcome: string; child?: LostChild }[];
+  inputs: { eventType: string; signalName: string; outcome: string; reopenedRun: boolean; child?: LostChild }[];
 }
 
 interface LostChild {

@@ -142,8 +142,8 @@ final class ClientAccessIT {
 
   @Test
   void readableNamespacesAreThoseOfTheCredential() {
-    assertThat(listReadableNamespaces("reader")).containsExactly("default");
-    assertThat(listReadableNamespaces("other-owner")).doesNotContain("default");
+    assertThat(listReadableNamespaces("other-owner")).containsExactly("other");
+    assertThat(listReadableNamespaces("reader")).doesNotContain("other");
   }
 
   private static List<String> listReadableNamespaces(String credential) {
