@@ -50,6 +50,9 @@ public sealed interface Observation {
     }
   }
 
+  /** A completion whose call failed, and which the site can have stored. */
+  record FailedCompletion(Call call, String workflowId, String result) implements Observation {}
+
   /**
    * Consecutive events of a run.
    *

@@ -39,6 +39,7 @@ final class ActiveSiteRule implements Rule {
         case Observation.HistoryView _,
             Observation.OpenRun _,
             Observation.OpenRunList _,
+            Observation.FailedCompletion _,
             Observation.Confirmation _ -> {}
       }
     }

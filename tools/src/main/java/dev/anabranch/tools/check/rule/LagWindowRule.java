@@ -12,15 +12,20 @@ import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.tools.check.record.Call;
 import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.Observation.FailedCompletion;
 import dev.anabranch.tools.check.record.Observation.SavedStep;
 import dev.anabranch.tools.check.record.PublishedReports.SiteRollback;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Each range that a rollback record lists is above the watermark at which a later version activated
  * in its partition. Independently of those records, each saved step that was lost was acknowledged
- * inside the time window of a forced or automatic failover.
+ * inside the time window of a forced or automatic failover. A site can also acknowledge the repeat
+ * of an attempt inside that window, while the winning branch can still use its result.
  */
 final class LagWindowRule implements Rule {
   @Override
@@ -41,12 +46,46 @@ final class LagWindowRule implements Rule {
       }
     }
     for (SavedStep lost : SavedStepsRule.findLostSteps(record)) {
+      Call call = getAcknowledgedAttempts(record, lost);
       if (ActivePeriods.getCompletedFailovers(record).stream()
-          .noneMatch(failover -> isInsideTimeWindow(record, failover, lost.call()))) {
+          .noneMatch(failover -> isInsideTimeWindow(record, failover, call))) {
         violations.add("rolled back outside the time window of every failover: " + lost);
       }
     }
     return violations;
+  }
+
+  /** Returns the time of the attempts whose storage the acknowledgement of {@code step} reports. */
+  private static Call getAcknowledgedAttempts(CheckRecord record, SavedStep step) {
+    Call call = step.call();
+    long startMillis =
+        record.getObservations(FailedCompletion.class).stream()
+            .filter(attempt -> attempt.result().equals(step.result()))
+            .mapToLong(attempt -> attempt.call().startMillis())
+            .reduce(call.startMillis(), Math::min);
+    return startMillis == call.startMillis() || hadWinnerPassedStep(record, step)
+        ? call
+        : new Call(call.site(), startMillis, call.endMillis());
+  }
+
+  /** Returns whether the run had closed, or completed the step, before the acknowledged attempt. */
+  private static boolean hadWinnerPassedStep(CheckRecord record, SavedStep step) {
+    long attemptMillis = step.call().startMillis() - record.clockTolerance().toMillis();
+    List<HistoryEvent> events =
+        record.getFinalRuns().stream()
+            .filter(run -> run.runId().equals(step.dispatch().runId()))
+            .flatMap(run -> run.events().stream())
+            .toList();
+    Stream<HistoryEvent> completions =
+        events.stream()
+            .dropWhile(
+                event ->
+                    !SdkPayloads.decodeText(
+                            event.getActivityTaskScheduledEventAttributes().getInput())
+                        .equals(step.dispatch().input()))
+            .filter(HistoryEvent::hasActivityTaskCompletedEventAttributes);
+    return Stream.concat(completions, events.reversed().stream().limit(1))
+        .anyMatch(event -> Timestamps.toMillis(event.getEventTime()) < attemptMillis);
   }
 
   private static boolean isAboveActivationWatermark(

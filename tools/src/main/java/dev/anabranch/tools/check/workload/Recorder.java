@@ -96,6 +96,15 @@ public final class Recorder {
     }
   }
 
+  void recordFailedCompletion(Call call, RespondActivityTaskCompletedRequest completion) {
+    StepDispatch dispatch = dispatchesByToken.get(completion.getTaskToken());
+    if (dispatch != null) {
+      observations.add(
+          new Observation.FailedCompletion(
+              call, dispatch.workflowId(), SdkPayloads.decodeText(completion.getResult())));
+    }
+  }
+
   /** Records that a site has no history for {@code run}. */
   void recordMissingRun(Call call, WorkflowExecution run) {
     observations.add(

@@ -11,6 +11,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each call of one connection, below the SDK's retries, to a {@link Recorder}. */
@@ -61,6 +62,9 @@ record RecordingInterceptor(Recorder recorder, String site, boolean isWorker)
               if (status.getCode() == Status.Code.NOT_FOUND
                   && request instanceof GetWorkflowExecutionHistoryRequest read) {
                 recorder.recordMissingRun(createCall(), read.getExecution());
+              } else if (!status.isOk()
+                  && request instanceof RespondActivityTaskCompletedRequest completion) {
+                recorder.recordFailedCompletion(createCall(), completion);
               }
               super.onClose(status, trailers);
             }

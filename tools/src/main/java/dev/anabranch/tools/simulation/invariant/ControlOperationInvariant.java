@@ -6,6 +6,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
@@ -37,6 +41,20 @@ final class ControlOperationInvariant implements Invariant {
   public void observeCall(CallRecord call) {
     if (call.response() instanceof PollWorkflowExecutionUpdateResponse poll) {
       pollsByUpdateId.put(poll.getUpdateRef().getUpdateId(), call);
+    }
+  }
+
+  @Override
+  public void observeTransition(StoredTransition transition) {
+    for (TransitionRecord record : transition.getRecords()) {
+      InputReceipt input = record.getInput();
+      verify(
+          !input.hasOriginId()
+              || input.getDisposition() != InputDisposition.INPUT_DISPOSITION_REFUSED
+              || InputIds.isBetweenWorkflows(input.getInputId()),
+          "%s reports %s as acknowledged and dropped",
+          transition,
+          input.getInputId());
     }
   }
 

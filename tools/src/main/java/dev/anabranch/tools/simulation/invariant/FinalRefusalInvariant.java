@@ -65,20 +65,21 @@ final class FinalRefusalInvariant implements Invariant {
     return effect.getCommitNanos() > refusal.startNanos();
   }
 
-  /** The outcome of an update is deleted with its run. */
+  /** An update ID is valid in one chain of runs, and its outcome is deleted with its run. */
   private static boolean isForgotten(
       ClientWrite write, StoredTransition effect, CallRecord refusal) {
+    String runId = effect.getTransition().getRunId();
     return write.kind() == ClientWrite.Kind.UPDATE
         && effect.getTree().getWinningTip().getBranch().stream()
+            .filter(transition -> transition.outranks(effect))
             .filter(transition -> transition.getCommitNanos() <= refusal.endNanos())
             .flatMap(transition -> transition.getRecords().stream())
             .anyMatch(
                 record ->
-                    record.hasRunDeleted()
-                        && record
-                            .getRunDeleted()
-                            .getRunId()
-                            .equals(effect.getTransition().getRunId()));
+                    record.getRunDeleted().getRunId().equals(runId)
+                        || (write.runId().isEmpty()
+                            && WriteLog.opensRun(record)
+                            && record.getRunStarted().getBaseRunId().isEmpty()));
   }
 
   private static boolean isRefusal(CallRecord call) {

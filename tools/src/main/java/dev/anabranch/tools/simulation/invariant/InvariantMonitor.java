@@ -65,7 +65,7 @@ public final class InvariantMonitor implements WorkerListener {
             new DefiniteRefusalInvariant(),
             new SingleEffectInvariant(),
             new ConfirmedMessageInvariant(),
-            new UpdateOrderInvariant(),
+            new LostOperationInvariant(),
             new OrphanSignalInvariant(),
             new PinnedVersionInvariant(ledger),
             new OrphanDispatchInvariant(),

@@ -4,6 +4,10 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.signal.RefusedSignals;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Every accepted signal reaches the winning branch exactly once, or is recorded there as late (R7).
@@ -42,7 +47,8 @@ final class SignalDeliveryInvariant implements Invariant {
       verify(
           record.getInput().getDisposition() != InputDisposition.INPUT_DISPOSITION_LATE
               || previous == null
-              || previous.closesRun(),
+              || previous.closesRun()
+              || wasRefused(transition, record.getInput()),
           "%s records %s as late while a run is open",
           transition,
           record.getInput().getInputId());
@@ -78,6 +84,15 @@ final class SignalDeliveryInvariant implements Invariant {
       checkReinjectionOrder(tree, winningRecords);
       state.sites().forEach(site -> checkLateSignals(tree, winningRecords, site));
     }
+  }
+
+  /** The stranded attempt of a signal is late if the winning branch has refused its retry. */
+  private static boolean wasRefused(StoredTransition tip, InputReceipt signal) {
+    String refusalId = RefusedSignals.getRefusalId(signal.getInputId());
+    return tip.getBranch().stream()
+        .filter(transition -> TransitionIds.isAfter(transition.getId(), signal.getOriginId()))
+        .flatMap(transition -> transition.getRecords().stream())
+        .anyMatch(record -> InputIds.forCall(record.getCall().getCallId()).equals(refusalId));
   }
 
   /** A late signal is listed until it is delivered, whichever runs are deleted. */
@@ -132,10 +147,18 @@ final class SignalDeliveryInvariant implements Invariant {
         deliveredPayloads.add(getSignalPayload(record));
       }
     }
+    // A signal-with-start that terminates a run is a control operation, and is not re-injected.
+    Set<String> controlPayloads =
+        getRecords(tree.getTransitions()).stream()
+            .filter(record -> StartHandler.terminatesOpenRun(record.getInput().getStart()))
+            .map(SignalDeliveryInvariant::getSignalPayload)
+            .collect(Collectors.toSet());
     for (TransitionRecord record : getRecords(tree.getTransitions())) {
       String payload = getSignalPayload(record);
       verify(
-          payload.isEmpty() || deliveredPayloads.contains(payload),
+          payload.isEmpty()
+              || deliveredPayloads.contains(payload)
+              || controlPayloads.contains(payload),
           "no run on the winning branch of %s has the signal %s",
           tree.getWorkflowId(),
           payload);

@@ -94,8 +94,8 @@ final class StateFoldInvariant implements Invariant {
     if (expected == null) {
       return false;
     }
-    if (expected.hasStopId() && !state.hasStopId() && isStopReclaimed(tip, expected.getStopId())) {
-      expected = expected.toBuilder().clearStopId().build();
+    if (!state.equals(expected)) {
+      expected = clearReclaimedIds(expected, state, tip);
     }
     return state.equals(expected)
         || (!tip.equals(tip.getTree().getWinningTip())
@@ -138,10 +138,31 @@ final class StateFoldInvariant implements Invariant {
         .anyMatch(tombstone -> tombstone.getDeletedRunIds().contains(deletedRunId));
   }
 
-  private static boolean isStopReclaimed(StoredTransition tip, TransitionId stopId) {
+  /** Removes the IDs of reclaimed transitions that {@code state} lacks from {@code expected}. */
+  private static WorkflowState clearReclaimedIds(
+      WorkflowState expected, WorkflowState state, StoredTransition tip) {
+    WorkflowState.Builder cleared = expected.toBuilder();
+    if (!state.hasStopId() && isReclaimed(tip, expected.getStopId())) {
+      cleared.clearStopId();
+    }
+    if (!state.hasLastControlId() && isReclaimed(tip, expected.getLastControlId())) {
+      cleared.clearLastControlId();
+    }
+    int activityCount =
+        Math.min(state.getRun().getActivitiesCount(), expected.getRun().getActivitiesCount());
+    for (int index = 0; index < activityCount; index++) {
+      if (!state.getRun().getActivities(index).hasBarrierId()
+          && isReclaimed(tip, expected.getRun().getActivities(index).getBarrierId())) {
+        cleared.getRunBuilder().getActivitiesBuilder(index).clearBarrierId();
+      }
+    }
+    return cleared.build();
+  }
+
+  private static boolean isReclaimed(StoredTransition tip, TransitionId ancestorId) {
     return tip.getBranch().stream()
         .map(StoredTransition::getId)
-        .anyMatch(id -> !TransitionIds.isAfter(stopId, id) && tip.getTree().isReclaimedTip(id));
+        .anyMatch(id -> !TransitionIds.isAfter(ancestorId, id) && tip.getTree().isReclaimedTip(id));
   }
 
   private static boolean matchesRun(DescribeWorkflowExecutionResponse description, RunState run) {

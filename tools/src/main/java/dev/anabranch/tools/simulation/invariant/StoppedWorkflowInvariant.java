@@ -30,7 +30,7 @@ final class StoppedWorkflowInvariant implements Invariant {
   @Override
   public void observeTransition(StoredTransition transition) {
     transition.getRecords().stream()
-        .dropWhile(record -> !opensRun(record))
+        .dropWhile(record -> !WriteLog.opensRun(record))
         .filter(TransitionRecord::hasInput)
         .findFirst()
         .filter(record -> record.getInput().hasOriginId())
@@ -83,15 +83,9 @@ final class StoppedWorkflowInvariant implements Invariant {
   /** Returns the commit time of the last start or reset up to {@code tip}. */
   private static long getOpeningNanos(StoredTransition tip) {
     return tip.getBranch().reversed().stream()
-        .filter(
-            transition ->
-                transition.getRecords().stream().anyMatch(StoppedWorkflowInvariant::opensRun))
+        .filter(transition -> transition.getRecords().stream().anyMatch(WriteLog::opensRun))
         .findFirst()
         .orElseThrow()
         .getCommitNanos();
-  }
-
-  private static boolean opensRun(TransitionRecord record) {
-    return record.hasRunStarted() && record.getRunStarted().getLineage().getRunIndex() == 0;
   }
 }

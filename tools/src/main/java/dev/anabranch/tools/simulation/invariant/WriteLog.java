@@ -53,6 +53,11 @@ final class WriteLog implements Invariant {
     return getUpdateResponse(call).getOutcome().getFailure().equals(Commands.REJECTION_FAILURE);
   }
 
+  /** Returns whether {@code record} is a start or a reset, and not the continuation of a run. */
+  static boolean opensRun(TransitionRecord record) {
+    return record.hasRunStarted() && record.getRunStarted().getLineage().getRunIndex() == 0;
+  }
+
   @Override
   public void observeCall(CallRecord call) {
     ClientWrite write = ClientWrite.findInCall(call);

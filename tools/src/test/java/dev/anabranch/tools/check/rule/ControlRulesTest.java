@@ -99,7 +99,7 @@ final class ControlRulesTest {
   @Test
   void rejectsStepOfLostUpdate() {
     addTerminatedRun();
-    addExecution(OPERATION_ID, 20_000);
+    addExecution("lost-update", 20_000);
 
     assertThat(findViolations(Promise.STOPPED_WORKFLOWS))
         .singleElement()

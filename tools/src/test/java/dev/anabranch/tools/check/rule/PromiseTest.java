@@ -203,6 +203,26 @@ class PromiseTest {
   }
 
   @Test
+  void acceptsLateAcknowledgementOfLostStepOnlyForRepeatThatWinnerCanUse() {
+    record.observations.add(
+        new Observation.SavedStep(
+            RecordBuilder.createCall("west", 10_500), record.lostStep, "lost-result"));
+    record.finalEvents.get(4).setEventTime(Timestamps.fromMillis(11_100));
+    record.finalEvents.getLast().setEventTime(Timestamps.fromMillis(20_000));
+    assertThat(Promise.LAG_WINDOW.findViolations(record.build(false))).hasSize(1);
+
+    record.observations.add(
+        new Observation.FailedCompletion(
+            RecordBuilder.createCall("east", 3_100), RecordBuilder.WORKFLOW_ID, "lost-result"));
+    assertThat(Promise.LAG_WINDOW.findViolations(record.build(false))).isEmpty();
+
+    record.observations.add(
+        new Observation.SavedStep(
+            RecordBuilder.createCall("west", 12_000), record.lostStep, "lost-result"));
+    assertThat(Promise.LAG_WINDOW.findViolations(record.build(false))).hasSize(1);
+  }
+
+  @Test
   void detectsLossInGracefulFailover() {
     record
         .namespace
