@@ -11,6 +11,7 @@ import dev.anabranch.engine.state.DerivedAttributes;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.task.ReportedProblems;
 import dev.anabranch.engine.versioning.VersioningDescriptions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingChild;
@@ -99,6 +100,11 @@ public final class RunDescriptions {
     if (!pauseInfo.isEmpty()) {
       DerivedAttributes.putKeywordList(
           info.getSearchAttributesBuilder(), "TemporalPauseInfo", pauseInfo);
+    }
+    List<String> problems = ReportedProblems.listProblems(run);
+    if (!problems.isEmpty()) {
+      DerivedAttributes.putKeywordList(
+          info.getSearchAttributesBuilder(), "TemporalReportedProblems", problems);
     }
     if (run.hasCloseEvent()) {
       Timestamp closeTime = run.getCloseEvent().getEventTime();

@@ -11,6 +11,7 @@ import dev.anabranch.engine.versioning.VersioningApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.TaskProblems;
 import dev.anabranch.protocol.transition.StickyQueue;
 import dev.anabranch.protocol.transition.TransientTaskDiscarded;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
@@ -61,6 +62,7 @@ public final class WorkflowTaskApplier {
       RunState.Builder run, HistoryEvent event, TransitionId transitionId) {
     run.clearWorkflowTask()
         .clearTaskFailureCount()
+        .clearTaskProblems()
         .clearCloseAttempted()
         .clearBufferOverflowed()
         .clearRejectedUpdates()
@@ -74,9 +76,17 @@ public final class WorkflowTaskApplier {
   public static void applyFailed(RunState.Builder run, HistoryEvent event) {
     WorkflowTaskFailedCause cause = event.getWorkflowTaskFailedEventAttributes().getCause();
     if (cause == WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW) {
-      run.clearWorkflowTask().clearTaskFailureCount().clearCloseAttempted().clearBufferOverflowed();
+      run.clearWorkflowTask()
+          .clearTaskFailureCount()
+          .clearTaskProblems()
+          .clearCloseAttempted()
+          .clearBufferOverflowed();
     } else {
       countFailure(run);
+      run.setTaskProblems(
+          run.getTaskProblems().toBuilder()
+              .setTimedOut(event.hasWorkflowTaskTimedOutEventAttributes())
+              .setCauseValue(event.getWorkflowTaskFailedEventAttributes().getCauseValue()));
       run.setCloseAttempted(cause == WORKFLOW_TASK_FAILED_CAUSE_UNHANDLED_COMMAND)
           .setBufferOverflowed(cause == WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
     }
@@ -109,6 +119,8 @@ public final class WorkflowTaskApplier {
   private static void countFailure(RunState.Builder run) {
     if (!run.hasStickyQueue()) {
       run.setTaskFailureCount(run.getTaskFailureCount() + 1);
+      TaskProblems problems = run.getTaskProblems();
+      run.setTaskProblems(problems.toBuilder().setFailureCount(problems.getFailureCount() + 1));
     }
     run.clearWorkflowTask().clearStickyQueue().clearCloseAttempted().clearBufferOverflowed();
   }

@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_PI
 
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunVersioning;
+import dev.anabranch.protocol.state.WorkerBuilds;
 import io.temporal.api.deployment.v1.InheritedAutoUpgradeInfo;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
 import io.temporal.api.history.v1.WorkflowExecutionOptionsUpdatedEventAttributes;
@@ -12,11 +13,13 @@ import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 import io.temporal.api.history.v1.WorkflowTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.WorkflowTaskStartedEventAttributes;
 import io.temporal.api.workflow.v1.WorkflowExecutionVersioningInfo;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Applies the versioning fields of events. A run that has none gets no versioning state. */
 public final class VersioningApplier {
   private static final int MAX_USED_VERSION_COUNT = 20;
+  private static final int MAX_BUILD_LIST_LENGTH = 2048;
 
   private VersioningApplier() {}
 
@@ -49,6 +52,7 @@ public final class VersioningApplier {
 
   public static void applyTaskCompleted(
       RunState.Builder run, WorkflowTaskCompletedEventAttributes completed) {
+    run.setWorkerBuilds(addWorkerBuild(run.getWorkerBuilds(), completed));
     if (!completed.hasDeploymentVersion() && !run.hasVersioning()) {
       return;
     }
@@ -75,6 +79,41 @@ public final class VersioningApplier {
     } else if (updated.getUnsetVersioningOverride() && run.hasVersioning()) {
       getInfoBuilder(run).clearVersioningOverride();
     }
+  }
+
+  /** Returns {@code builds} with the build of the worker that {@code completed} a task. */
+  public static WorkerBuilds addWorkerBuild(
+      WorkerBuilds builds, WorkflowTaskCompletedEventAttributes completed) {
+    boolean isUnversioned = !completed.hasDeploymentVersion();
+    String buildId = isUnversioned ? completed.getWorkerVersion().getBuildId() : "";
+    String checksum = completed.getBinaryChecksum();
+    if ((builds.getUsedUnversionedWorker() || !isUnversioned)
+        && !isNewValue(builds.getUnversionedBuildIdsList(), buildId)
+        && !isNewValue(builds.getBinaryChecksumsList(), checksum)) {
+      return builds;
+    }
+    return WorkerBuilds.newBuilder()
+        .setUsedUnversionedWorker(builds.getUsedUnversionedWorker() || isUnversioned)
+        .addAllUnversionedBuildIds(appendValue(builds.getUnversionedBuildIdsList(), buildId))
+        .addAllBinaryChecksums(appendValue(builds.getBinaryChecksumsList(), checksum))
+        .build();
+  }
+
+  private static boolean isNewValue(List<String> values, String value) {
+    return !value.isEmpty() && value.length() <= MAX_BUILD_LIST_LENGTH && !values.contains(value);
+  }
+
+  /** Drops the oldest values that exceed the limits on their count and total length. */
+  private static List<String> appendValue(List<String> values, String value) {
+    List<String> result = new ArrayList<>(values);
+    if (isNewValue(values, value)) {
+      result.add(value);
+    }
+    while (result.size() > MAX_USED_VERSION_COUNT
+        || result.stream().mapToInt(String::length).sum() > MAX_BUILD_LIST_LENGTH) {
+      result.removeFirst();
+    }
+    return result;
   }
 
   private static void addUsedVersion(RunVersioning.Builder versioning, String versionId) {

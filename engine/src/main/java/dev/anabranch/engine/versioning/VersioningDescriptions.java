@@ -47,6 +47,12 @@ public final class VersioningDescriptions {
 
   /** Adds the versioning state of {@code run}, and the search attributes that derive from it. */
   public static void describeRun(RunState run, WorkflowExecutionInfo.Builder description) {
+    if (run.hasVersioning() || run.hasWorkerBuilds()) {
+      SearchAttributes.Builder attributes = description.getSearchAttributesBuilder();
+      DerivedAttributes.putKeywordList(attributes, "BuildIds", listBuildIds(run));
+      DerivedAttributes.putKeywordList(
+          attributes, "BinaryChecksums", run.getWorkerBuilds().getBinaryChecksumsList());
+    }
     if (!run.hasVersioning()) {
       return;
     }
@@ -71,14 +77,27 @@ public final class VersioningDescriptions {
           "TemporalWorkflowVersioningBehavior",
           pinnedId.isEmpty() ? "AutoUpgrade" : "Pinned");
     }
-    List<String> usedIds = run.getVersioning().getUsedVersionIdsList();
+    DerivedAttributes.putKeywordList(
+        attributes,
+        "TemporalUsedWorkerDeploymentVersions",
+        run.getVersioning().getUsedVersionIdsList());
+  }
+
+  private static List<String> listBuildIds(RunState run) {
+    WorkflowExecutionVersioningInfo info = run.getVersioning().getInfo();
+    String pinnedId = VersionRouter.getPinnedVersionId(info);
     List<String> buildIds = new ArrayList<>();
     if (!pinnedId.isEmpty()) {
       buildIds.add("pinned:" + pinnedId);
+    } else if (run.getWorkerBuilds().getUsedUnversionedWorker() && !info.hasDeploymentVersion()) {
+      buildIds.add("unversioned");
     }
-    usedIds.forEach(
-        usedId -> buildIds.add("versioned:" + VersionIds.toVersion(usedId).getBuildId()));
-    DerivedAttributes.putKeywordList(attributes, "BuildIds", buildIds);
-    DerivedAttributes.putKeywordList(attributes, "TemporalUsedWorkerDeploymentVersions", usedIds);
+    for (String buildId : run.getWorkerBuilds().getUnversionedBuildIdsList()) {
+      buildIds.add("unversioned:" + buildId);
+    }
+    for (String usedId : run.getVersioning().getUsedVersionIdsList()) {
+      buildIds.add("versioned:" + VersionIds.toVersion(usedId).getBuildId());
+    }
+    return buildIds;
   }
 }

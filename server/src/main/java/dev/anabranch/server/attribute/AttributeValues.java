@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.CaseFormat;
-import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.temporal.api.common.v1.Payload;
@@ -15,7 +14,6 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class AttributeValues {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern TIME_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT");
-  private static final Splitter WORD_SPLITTER =
-      Splitter.onPattern("[^\\p{L}\\p{N}]+").omitEmptyStrings();
 
   private AttributeValues() {}
 
@@ -90,10 +86,6 @@ public final class AttributeValues {
     } catch (DateTimeParseException malformed) {
       return null;
     }
-  }
-
-  public static List<String> splitWords(String text) {
-    return WORD_SPLITTER.splitToList(text.toLowerCase(Locale.ROOT));
   }
 
   /** Returns {@code CONTINUED_AS_NEW} as {@code ContinuedAsNew}. */

@@ -7,7 +7,6 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.TextMatch;
-import dev.anabranch.server.attribute.AttributeValues;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import dev.anabranch.server.attribute.Terms;
 import io.temporal.api.enums.v1.IndexedValueType;
@@ -55,7 +54,7 @@ final class FilterTranslator {
 
   /**
    * Moves each NOT down to the comparisons, by De Morgan's laws. That gives SQL's three-valued
-   * logic: a run that lacks an attribute matches neither a comparison with it nor its negation.
+   * logic; see {@link #applyNegation}.
    */
   private Filter translateCondition(Expression expression, boolean isNegated) {
     return switch (expression) {
@@ -128,10 +127,10 @@ final class FilterTranslator {
     ByteString typeEnd = Terms.getPrefixEnd(typeStart);
     Filter range =
         switch (operator) {
-          case "<" -> Filters.matchRange(attribute.name(), typeStart, term);
-          case "<=" -> Filters.matchRange(attribute.name(), typeStart, Terms.getPrefixEnd(term));
-          case ">" -> Filters.matchRange(attribute.name(), Terms.getPrefixEnd(term), typeEnd);
-          case ">=" -> Filters.matchRange(attribute.name(), term, typeEnd);
+          case "<" -> attribute.matchRange(typeStart, term);
+          case "<=" -> attribute.matchRange(typeStart, Terms.getPrefixEnd(term));
+          case ">" -> attribute.matchRange(Terms.getPrefixEnd(term), typeEnd);
+          case ">=" -> attribute.matchRange(term, typeEnd);
           default -> throw createQueryError("the operator " + operator + " is not supported");
         };
     return applyNegation(attribute, range, isNegated);
@@ -151,7 +150,7 @@ final class FilterTranslator {
     QueryAttribute attribute = getAttribute(between.getLeftExpression());
     ByteString first = attribute.encodeOrderedTerm(getLiteral(between.getBetweenExpressionStart()));
     ByteString last = attribute.encodeOrderedTerm(getLiteral(between.getBetweenExpressionEnd()));
-    Filter range = Filters.matchRange(attribute.name(), first, Terms.getPrefixEnd(last));
+    Filter range = attribute.matchRange(first, Terms.getPrefixEnd(last));
     return applyNegation(attribute, range, between.isNot() != isNegated);
   }
 
@@ -169,20 +168,29 @@ final class FilterTranslator {
     if (attribute.type() != IndexedValueType.INDEXED_VALUE_TYPE_TEXT) {
       return Filters.matchPrefix(attribute.name(), attribute.encodeTerm(literal));
     }
+    if (literal.isBlank()) {
+      throw createQueryError("the value for the Text attribute " + attribute.name() + " is blank");
+    }
     return Filter.newBuilder()
         .setText(
             TextMatch.newBuilder()
                 .setAttribute(attribute.name())
-                .addAllWords(AttributeValues.splitWords(literal)))
+                .addAllPhrases(Phrases.splitPhrases(literal)))
         .build();
   }
 
-  /** As in SQL, a negated comparison does not match a run that lacks the attribute. */
+  /**
+   * As in SQL, a negated comparison does not match a run that lacks the attribute. A missing list
+   * or text is empty instead, so it contains no value.
+   */
   private static Filter applyNegation(QueryAttribute attribute, Filter filter, boolean isNegated) {
-    return isNegated
-        ? Filters.matchAllOf(
-            List.of(Filters.matchPresence(attribute.name()), Filters.negateFilter(filter)))
-        : filter;
+    if (!isNegated) {
+      return filter;
+    }
+    Filter negation = Filters.negateFilter(filter);
+    return attribute.isCollection()
+        ? negation
+        : Filters.matchAllOf(List.of(Filters.matchPresence(attribute.name()), negation));
   }
 
   private void selectDivision(String newDivision) {

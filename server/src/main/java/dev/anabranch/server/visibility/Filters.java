@@ -64,7 +64,7 @@ final class Filters {
     return new RunMatcher(info).matchesFilter(filter);
   }
 
-  /** Returns the number of comparisons in {@code filter}. */
+  /** Returns the number of comparisons in {@code filter}. Each character of a phrase is one. */
   static int countComparisons(Filter filter) {
     return switch (filter.getKindCase()) {
       case ALL_OF ->
@@ -72,7 +72,7 @@ final class Filters {
       case ANY_OF ->
           filter.getAnyOf().getFiltersList().stream().mapToInt(Filters::countComparisons).sum();
       case NEGATION -> countComparisons(filter.getNegation());
-      case TEXT -> filter.getText().getWordsCount();
+      case TEXT -> filter.getText().getPhrasesList().stream().mapToInt(String::length).sum();
       case RANGE, KIND_NOT_SET -> 1;
     };
   }

@@ -9,6 +9,7 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.engine.run.RunDescriptions;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.ReportedProblems;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.versioning.UnusedVersionsRequest;
@@ -197,7 +198,7 @@ final class PartitionVisibility implements GroupLeader {
 
   /**
    * The path of every step: an open run's row changes only with its memo, search attributes,
-   * versioning and paused activities.
+   * versioning, worker builds, reported problems and paused activities.
    */
   private static boolean isUnindexedChange(RunChange run) {
     RunState before = run.before();
@@ -208,6 +209,8 @@ final class PartitionVisibility implements GroupLeader {
         && Runs.isOpen(after)
         && before.getMemo().equals(after.getMemo())
         && before.getVersioning().equals(after.getVersioning())
+        && before.getWorkerBuilds().equals(after.getWorkerBuilds())
+        && ReportedProblems.listProblems(before).equals(ReportedProblems.listProblems(after))
         && before.getSearchAttributes().equals(after.getSearchAttributes())
         && RunDescriptions.listPauseInfo(before).equals(RunDescriptions.listPauseInfo(after));
   }

@@ -2,10 +2,14 @@ package dev.anabranch.server.visibility;
 
 import static dev.anabranch.server.visibility.QueryParser.createQueryError;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.DurationTexts;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.server.attribute.AttributeValues;
 import dev.anabranch.server.attribute.RunField;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
@@ -13,12 +17,17 @@ import dev.anabranch.server.attribute.Terms;
 import io.temporal.api.enums.v1.IndexedValueType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An attribute that a query names. It converts the query's literals to terms. */
 record QueryAttribute(String name, IndexedValueType type) {
   private static final Pattern CLOCK_DURATION = Pattern.compile("(\\d+):(\\d\\d):(\\d\\d)");
+  private static final ImmutableSet<WorkflowExecutionStatus> STATUSES =
+      ImmutableSet.copyOf(EnumSet.complementOf(EnumSet.of(WorkflowExecutionStatus.UNRECOGNIZED)));
 
   /** Returns the term of {@code literal}, or throws {@code INVALID_ARGUMENT}. */
   ByteString encodeTerm(String literal) {
@@ -27,26 +36,48 @@ record QueryAttribute(String name, IndexedValueType type) {
           case INDEXED_VALUE_TYPE_INT, INDEXED_VALUE_TYPE_DOUBLE -> encodeNumber(literal);
           case INDEXED_VALUE_TYPE_BOOL -> encodeBoolean(literal);
           case INDEXED_VALUE_TYPE_DATETIME -> encodeTime(literal);
-          default ->
-              RunField.findByName(name) == RunField.EXECUTION_STATUS
-                  ? encodeStatus(literal)
-                  : Terms.encodeString(literal);
+          default -> isStatus() ? encodeStatus(literal) : Terms.encodeString(literal);
         };
     if (term == null) {
-      throw createQueryError(
-          "'%s' is not a valid value of the %s attribute %s"
-              .formatted(literal, SearchAttributeTypes.formatType(type), name));
+      throw createValueError(literal);
     }
     return term;
   }
 
-  /** As {@link #encodeTerm}, for the bound of a range. */
+  /** Returns whether a comparison tests the elements or words of the attribute's value. */
+  boolean isCollection() {
+    return type == IndexedValueType.INDEXED_VALUE_TYPE_TEXT
+        || type == IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD_LIST;
+  }
+
+  /** As {@link #encodeTerm}, for a bound of {@link #matchRange}. Statuses sort by their numbers. */
   ByteString encodeOrderedTerm(String literal) {
-    if (type == IndexedValueType.INDEXED_VALUE_TYPE_TEXT
-        || type == IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD_LIST) {
+    if (isCollection()) {
       throw createQueryError("the attribute " + name + " supports no range comparison");
     }
-    return encodeTerm(literal);
+    return isStatus() ? Terms.encodeLong(parseStatusNumber(literal)) : encodeTerm(literal);
+  }
+
+  /** Matches the values whose ordered terms are from {@code start} to before {@code end}. */
+  Filter matchRange(ByteString start, ByteString end) {
+    if (!isStatus()) {
+      return Filters.matchRange(name, start, end);
+    }
+    // The index has the names of the statuses.
+    List<Filter> alternatives = new ArrayList<>();
+    for (WorkflowExecutionStatus status : STATUSES) {
+      ByteString term = Terms.encodeLong(status.getNumber());
+      if (Terms.ORDER.compare(start, term) <= 0 && Terms.ORDER.compare(term, end) < 0) {
+        alternatives.add(Filters.matchStatus(status));
+      }
+    }
+    return Filters.matchAnyOf(alternatives);
+  }
+
+  private ApiException createValueError(String literal) {
+    return createQueryError(
+        "'%s' is not a valid value of the %s attribute %s"
+            .formatted(literal, SearchAttributeTypes.formatType(type), name));
   }
 
   private @Nullable ByteString encodeNumber(String literal) {
@@ -81,15 +112,25 @@ record QueryAttribute(String name, IndexedValueType type) {
     return time == null ? null : Terms.encodeTime(time);
   }
 
-  /** Encodes a status that is given by its name or its number. */
-  private static @Nullable ByteString encodeStatus(String literal) {
-    for (WorkflowExecutionStatus status : WorkflowExecutionStatus.values()) {
-      if (status != WorkflowExecutionStatus.UNRECOGNIZED
-          && (literal.equals(RunField.formatStatus(status))
-              || literal.equals(Integer.toString(status.getNumber())))) {
-        return Terms.encodeString(RunField.formatStatus(status));
-      }
-    }
-    return null;
+  private boolean isStatus() {
+    return RunField.findByName(name) == RunField.EXECUTION_STATUS;
+  }
+
+  /** The term of a number that no status has matches no run. */
+  private ByteString encodeStatus(String literal) {
+    WorkflowExecutionStatus status = WorkflowExecutionStatus.forNumber(parseStatusNumber(literal));
+    return Terms.encodeString(status == null ? literal : RunField.formatStatus(status));
+  }
+
+  /** Parses a status that is given by its name or its number. */
+  private int parseStatusNumber(String literal) {
+    Integer number = Ints.tryParse(literal);
+    return number != null
+        ? number
+        : STATUSES.stream()
+            .filter(status -> literal.equals(RunField.formatStatus(status)))
+            .findFirst()
+            .orElseThrow(() -> createValueError(literal))
+            .getNumber();
   }
 }

@@ -32,16 +32,17 @@ final class QueryParser {
   private static final int MAX_NAME_COUNT = 500;
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?<string>'(?:[^'\\\\]++|\\\\.|'')*+'|\"(?:[^\"\\\\]++|\\\\.)*+\")"
+          "(?<string>'(?:[^'\\\\]++|\\\\.|'')*+'|\"(?:[^\"\\\\]++|\\\\.|\"\")*+\")"
               + "|(?<clause>\\b(?:ORDER|GROUP)\\s+BY\\b)"
               + "|(?<keyword>\\b(?:AND|OR|NOT|IN|BETWEEN|IS|NULL|TRUE|FALSE|ASC|DESC)\\b(?![.-]))"
+              + "|(?<and>&&)|(?<or>\\|\\|)|(?<terminator>;\\s*+\\z)"
               + "|(?<prefix>\\bSTARTS_WITH\\b)"
               + "|`(?<quoted>[^`]++)`|(?<name>\\b[A-Z_][\\w.-]*+)"
               + "|(?<illegal>[^\\w\\s=<>!(),.+-])",
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
-  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
-  private static final Pattern ESCAPE_OR_DOUBLED_QUOTE =
-      Pattern.compile("[\\\\'](.)", Pattern.DOTALL);
+  private static final Pattern SINGLE_QUOTED_ESCAPE = Pattern.compile("[\\\\'](.)", Pattern.DOTALL);
+  private static final Pattern DOUBLE_QUOTED_ESCAPE =
+      Pattern.compile("[\\\\\"](.)", Pattern.DOTALL);
   private static final Pattern CLAUSES =
       Pattern.compile(
           "(?<condition>.*?)(?:#(?<clause>[OG])\\s*(?<items>.*))?",
@@ -100,6 +101,15 @@ final class QueryParser {
     if (token.group("keyword") != null) {
       return token.group();
     }
+    if (token.group("and") != null) {
+      return " AND ";
+    }
+    if (token.group("or") != null) {
+      return " OR ";
+    }
+    if (token.group("terminator") != null) {
+      return "";
+    }
     if (token.group("prefix") != null) {
       return "LIKE";
     }
@@ -109,8 +119,17 @@ final class QueryParser {
 
   private static String unquoteString(String literal) {
     String content = literal.substring(1, literal.length() - 1);
-    Pattern escape = literal.startsWith("'") ? ESCAPE_OR_DOUBLED_QUOTE : ESCAPE;
-    return escape.matcher(content).replaceAll("$1");
+    Pattern escape = literal.startsWith("'") ? SINGLE_QUOTED_ESCAPE : DOUBLE_QUOTED_ESCAPE;
+    return escape
+        .matcher(content)
+        .replaceAll(
+            match ->
+                switch (match.group(1)) {
+                  case "n" -> "\n";
+                  case "r" -> "\r";
+                  case "t" -> "\t";
+                  default -> "$1";
+                });
   }
 
   /** The SQL parser and its syntax tree recurse once per operator, of any kind. */

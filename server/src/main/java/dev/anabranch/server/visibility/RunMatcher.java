@@ -11,7 +11,6 @@ import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -20,7 +19,7 @@ import java.util.stream.Collectors;
 final class RunMatcher {
   private final WorkflowExecutionInfo info;
   private final Map<String, NavigableSet<ByteString>> termsByAttribute = new HashMap<>();
-  private final Map<String, Set<String>> wordsByAttribute = new HashMap<>();
+  private final Map<String, String> textsByAttribute = new HashMap<>();
 
   RunMatcher(WorkflowExecutionInfo info) {
     this.info = info;
@@ -33,8 +32,8 @@ final class RunMatcher {
       case NEGATION -> !matchesFilter(filter.getNegation());
       case RANGE -> hasTermIn(filter.getRange());
       case TEXT ->
-          filter.getText().getWordsList().stream()
-              .anyMatch(getWords(filter.getText().getAttribute())::contains);
+          filter.getText().getPhrasesList().stream()
+              .anyMatch(getText(filter.getText().getAttribute())::contains);
       case KIND_NOT_SET -> {
         UnknownKinds.checkKindAbsent(filter);
         yield true;
@@ -54,12 +53,12 @@ final class RunMatcher {
     return firstTerm != null && Terms.ORDER.compare(firstTerm, range.getEnd()) < 0;
   }
 
-  private Set<String> getWords(String attribute) {
-    return wordsByAttribute.computeIfAbsent(
+  private String getText(String attribute) {
+    return textsByAttribute.computeIfAbsent(
         attribute,
         _ ->
             AttributeValues.listElements(info, attribute).stream()
-                .flatMap(value -> AttributeValues.splitWords(value.asText()).stream())
-                .collect(Collectors.toSet()));
+                .map(value -> Phrases.createPhrase(value.asText()))
+                .collect(Collectors.joining()));
   }
 }

@@ -76,6 +76,12 @@ final class IndexScanTest {
         expectRuns("Price <= 1", run -> run <= 2),
         expectRuns("Ports = 'p3'", run -> run % 4 == 3 || run % 5 == 3),
         expectRuns("Note = 'FRAGILE glass'", run -> run % 100 == 0),
+        expectRuns("Note = 'fragile-glass'", _ -> false),
+        expectRuns("Note != 'fragile'", run -> run % 100 != 0),
+        expectRuns("TemporalChangeVersion NOT IN ('x-1')", _ -> true),
+        expectRuns("ExecutionStatus BETWEEN 2 AND 7", run -> run % 2 == 0),
+        expectRuns("ExecutionStatus > 99 || Urgent = 'true' && Price < 1", run -> run == 0),
+        expectRuns("Due = '1970-01-01T01:00:05+01:00'", run -> run == 5),
         expectRuns("Due < '1970-01-01T01:00:05+01:00'", run -> run < 5),
         expectRuns(
             "StartTime >= '1970-01-01T00:16:40Z' AND WorkflowType = 'type0'",
@@ -198,6 +204,12 @@ final class IndexScanTest {
   void doubledQuoteAfterAnEscapedBackslashIsOneQuote() {
     assertThat(QueryParser.parseQuery(NAMESPACE, "WorkflowId = 'a\\\\''b'"))
         .isEqualTo(QueryParser.parseQuery(NAMESPACE, "WorkflowId = \"a\\\\'b\""));
+  }
+
+  @Test
+  void escapeSequencesDenoteTheirCharacters() {
+    assertThat(QueryParser.parseQuery(NAMESPACE, "WorkflowId = \"a\\n\\t\"\"b\""))
+        .isEqualTo(QueryParser.parseQuery(NAMESPACE, "WorkflowId = 'a\n\t\"b'"));
   }
 
   @Test

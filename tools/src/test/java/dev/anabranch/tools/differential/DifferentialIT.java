@@ -3,21 +3,14 @@ package dev.anabranch.tools.differential;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.tools.cluster.ClusterOptions;
-import dev.anabranch.tools.cluster.LocalCluster;
-import dev.anabranch.tools.cluster.Polling;
-import dev.anabranch.tools.cluster.Ports;
 import dev.anabranch.tools.sdk.SdkProcesses;
 import dev.anabranch.tools.sdk.SdkProcesses.Program;
 import io.temporal.client.WorkflowClient;
 import io.temporal.serviceclient.WorkflowServiceStubs;
-import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import io.temporal.worker.Worker;
 import io.temporal.worker.WorkerFactory;
 import io.temporal.worker.WorkerOptions;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -54,17 +47,18 @@ class DifferentialIT {
   private static final int SEED_COUNT = Integer.getInteger("differential.seedCount", 54);
   private static final int CONCURRENT_PROGRAM_COUNT = 26;
 
-  private Path directory;
+  private ComparedServers servers;
   private String temporalAddress;
   private String anabranchAddress;
   private SdkProcesses processes;
   private final Deque<Runnable> cleanupActions = new ArrayDeque<>();
 
   @BeforeAll
-  void startServers(@TempDir Path temporaryDirectory) throws IOException {
-    directory = temporaryDirectory;
-    temporalAddress = startTemporal();
-    anabranchAddress = startAnabranch();
+  void startServers(@TempDir Path directory) throws IOException {
+    servers = new ComparedServers(directory);
+    cleanupActions.push(servers::close);
+    temporalAddress = servers.startTemporal();
+    anabranchAddress = servers.startAnabranch();
     processes = new SdkProcesses(directory);
     cleanupActions.push(processes::close);
   }
@@ -136,7 +130,7 @@ class DifferentialIT {
   }
 
   private Map<String, Future<List<String>>> runProbes(String address) {
-    WorkflowServiceStubs service = connectToServer(address);
+    WorkflowServiceStubs service = servers.connectToServer(address);
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     cleanupActions.push(executor::shutdownNow);
     Map<String, Future<List<String>>> transcripts = new TreeMap<>();
@@ -172,57 +166,8 @@ class DifferentialIT {
     assertThat(actual).hasSameSizeAs(expected);
   }
 
-  private String startTemporal() throws IOException {
-    int port = Ports.findFreeRange(1);
-    Process process =
-        new ProcessBuilder(
-                "temporal",
-                "server",
-                "start-dev",
-                "--headless",
-                "--dynamic-config-value=system.enableActivityEagerExecution=true",
-                "--dynamic-config-value=frontend.activityAPIsEnabled=true",
-                "--dynamic-config-value=activity.enableStandalone=true",
-                "--ip",
-                "127.0.0.1",
-                "--port",
-                String.valueOf(port))
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("temporal.log").toFile())
-            .start();
-    cleanupActions.push(process::destroyForcibly);
-    Polling.waitUntil(
-        "start of Temporal's server", Duration.ofMinutes(1), this::hasTemporalStarted);
-    return Ports.formatAddress(port);
-  }
-
-  private boolean hasTemporalStarted() {
-    try {
-      return Files.readString(directory.resolve("temporal.log")).contains("Metrics:");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private String startAnabranch() throws IOException {
-    ClusterOptions options = ClusterOptions.newBuilder().setSize(1, 1).setPartitionCount(4).build();
-    LocalCluster cluster =
-        LocalCluster.create(
-            directory.resolve("cluster"), options, LocalCluster.Lifetime.THIS_PROCESS);
-    cleanupActions.push(cluster::close);
-    return cluster.getAddress("east");
-  }
-
-  private WorkflowServiceStubs connectToServer(String address) {
-    WorkflowServiceStubs service =
-        WorkflowServiceStubs.newServiceStubs(
-            WorkflowServiceStubsOptions.newBuilder().setTarget(address).build());
-    cleanupActions.push(service::shutdownNow);
-    return service;
-  }
-
   private List<Future<List<String>>> runPrograms(String address) {
-    WorkflowClient client = WorkflowClient.newInstance(connectToServer(address));
+    WorkflowClient client = WorkflowClient.newInstance(servers.connectToServer(address));
     WorkerFactory factory = WorkerFactory.newInstance(client);
     Worker worker =
         factory.newWorker(
