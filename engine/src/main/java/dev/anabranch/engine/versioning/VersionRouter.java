@@ -17,6 +17,7 @@ import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.workflow.v1.WorkflowExecutionVersioningInfo;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the worker version of a task.
@@ -96,8 +97,34 @@ public final class VersionRouter {
       String directive,
       String workflowId) {
     QueueRouting queue = getQueueRouting(routing, type, queueName);
+    String directedId = findDirectedTarget(queue, type, directive);
+    return directedId != null ? directedId : selectUnpinnedTarget(queue, workflowId);
+  }
+
+  /**
+   * Returns the share of workflow IDs for which {@link #selectTarget} returns {@code versionId}.
+   */
+  public static double getTargetShare(
+      TaskRouting routing,
+      TaskQueueType type,
+      String queueName,
+      String directive,
+      String versionId) {
+    QueueRouting queue = getQueueRouting(routing, type, queueName);
+    String directedId = findDirectedTarget(queue, type, directive);
+    if (directedId != null) {
+      return directedId.equals(versionId) ? 1 : 0;
+    }
+    double rampShare = queue.getRampPercentage() / 100.0;
+    return (versionId.equals(queue.getRampingVersionId()) ? rampShare : 0)
+        + (versionId.equals(queue.getCurrentVersionId()) ? 1 - rampShare : 0);
+  }
+
+  /** Returns null if the target depends on the workflow ID. */
+  private static @Nullable String findDirectedTarget(
+      QueueRouting queue, TaskQueueType type, String directive) {
     if (directive.equals(UNPINNED)) {
-      return selectUnpinnedTarget(queue, workflowId);
+      return null;
     }
     if (directive.equals(RAMPING)) {
       return queue.getRampingVersionId().isEmpty()
@@ -106,7 +133,7 @@ public final class VersionRouter {
     }
     return type == TASK_QUEUE_TYPE_WORKFLOW || queue.getVersionIdsList().contains(directive)
         ? directive
-        : selectUnpinnedTarget(queue, workflowId);
+        : null;
   }
 
   /** Returns a superset of what {@link #selectTarget} returns for any workflow ID. */

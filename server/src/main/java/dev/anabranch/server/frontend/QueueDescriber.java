@@ -140,6 +140,8 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
   private TaskQueueTypeInfo mergeDescriptions(List<QueueDescription> descriptions) {
     Map<String, PollerInfo> pollers = new TreeMap<>();
     long backlogCount = 0;
+    double addRate = 0;
+    double dispatchRate = 0;
     long nowMillis = clock.getWallClockMillis();
     long oldestMillis = nowMillis;
     for (QueueDescription description : descriptions) {
@@ -148,8 +150,10 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
             poller.getIdentity() + "/" + VersionIds.fromOptions(poller.getDeploymentOptions());
         pollers.merge(pollerKey, poller, QueueDescriber::getLaterPoll);
       }
-      if (description.getWaitingTaskCount() > 0) {
-        backlogCount += description.getWaitingTaskCount();
+      backlogCount += Math.max(0, description.getWaitingTaskCount());
+      addRate += description.getAddRate();
+      dispatchRate += description.getDispatchRate();
+      if (description.getOldestReadyTimeMillis() > 0) {
         oldestMillis = Math.min(oldestMillis, description.getOldestReadyTimeMillis());
       }
     }
@@ -158,7 +162,10 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
         .setStats(
             TaskQueueStats.newBuilder()
                 .setApproximateBacklogCount(backlogCount)
-                .setApproximateBacklogAge(Durations.fromMillis(nowMillis - oldestMillis)))
+                .setApproximateBacklogAge(
+                    Durations.fromMillis(backlogCount == 0 ? 0 : nowMillis - oldestMillis))
+                .setTasksAddRate((float) addRate)
+                .setTasksDispatchRate((float) dispatchRate))
         .build();
   }
 

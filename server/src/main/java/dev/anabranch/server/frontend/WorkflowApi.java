@@ -32,7 +32,7 @@ public final class WorkflowApi {
       PartitionHost partitionHost,
       DoubleSupplier writePressure,
       ApiDispatcher dispatcher) {
-    matcher = new Matcher(runtime, topology, transport, groupRouter, authority);
+    matcher = new Matcher(runtime, topology, transport, groupRouter, authority, directory);
     endpoint =
         new WorkflowEndpoint(partitionHost, matcher, directory, runtime, groupRouter, topology);
     router =

@@ -21,8 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds the backlog rows of one partition to the node's gauges during a session. Confined to the
- * partition's loop, except for one scan.
+ * Adds the backlog rows of one partition to the node's gauges and statistics during a session.
+ * Confined to the partition's loop, except for one scan.
  *
  * <p>The count is the rows at the start of the session plus the changes since. The scan's snapshot
  * can include some of those changes, so the first change of a row decides whether it existed at the
@@ -32,21 +32,27 @@ final class BacklogCounter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** A namespace that is created again shares its meters with the deleted one. */
-  private record QueueLabel(String namespaceId, QueueMeters meters) {}
+  private record QueueLabel(QueueKey queue, QueueMeters meters) {}
 
   private record FirstChange(QueueLabel label, boolean isRemoval) {}
 
   private final LeaderSession session;
   private final TaskQueueMetrics metrics;
+  private final QueueStatistics statistics;
   private final NamespaceDirectory directory;
   private final Map<QueueLabel, Long> rowCounts = new HashMap<>();
 
   /** By row key. Null after the scan. */
   private @Nullable Map<ByteString, FirstChange> firstChanges = new ConcurrentHashMap<>();
 
-  BacklogCounter(LeaderSession session, TaskQueueMetrics metrics, NamespaceDirectory directory) {
+  BacklogCounter(
+      LeaderSession session,
+      TaskQueueMetrics metrics,
+      QueueStatistics statistics,
+      NamespaceDirectory directory) {
     this.session = session;
     this.metrics = metrics;
+    this.statistics = statistics;
     this.directory = directory;
     startScan();
   }
@@ -65,14 +71,14 @@ final class BacklogCounter {
   void removeDeletedNamespaces() {
     for (QueueLabel label : List.copyOf(rowCounts.keySet())) {
       if (isDeleted(label)) {
-        label.meters().backlog().addAndGet(-requireNonNull(rowCounts.remove(label)));
+        publishChange(label, -requireNonNull(rowCounts.remove(label)));
       }
     }
   }
 
   /** Call it when the session has closed. */
   void close() {
-    rowCounts.forEach((label, count) -> label.meters().backlog().addAndGet(-count));
+    rowCounts.forEach((label, count) -> publishChange(label, -count));
     rowCounts.clear();
   }
 
@@ -118,19 +124,25 @@ final class BacklogCounter {
   private void addRows(QueueLabel label, long count) {
     if (session.isOpen() && !isDeleted(label)) {
       rowCounts.merge(label, count, Long::sum);
-      label.meters().backlog().addAndGet(count);
+      rowCounts.remove(label, 0L);
+      publishChange(label, count);
     }
   }
 
+  private void publishChange(QueueLabel label, long increment) {
+    label.meters().backlog().addAndGet(increment);
+    statistics.addRows(label.queue(), increment);
+  }
+
   private boolean isDeleted(QueueLabel label) {
-    NamespaceRecord namespace = directory.findById(label.namespaceId());
+    NamespaceRecord namespace = directory.findById(label.queue().namespaceId());
     return namespace != null && namespace.getDeleted();
   }
 
   private QueueLabel getLabel(BacklogRow row) {
     String namespaceId = row.queue().namespaceId();
     return new QueueLabel(
-        namespaceId,
+        row.queue(),
         metrics.getMeters(namespaceId, row.hint().getNormalQueue(), row.queue().isActivityQueue()));
   }
 }

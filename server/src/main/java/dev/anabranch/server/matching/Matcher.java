@@ -16,6 +16,7 @@ import dev.anabranch.protocol.matching.TaskAnnouncement;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.server.namespace.NamespaceAuthority;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class Matcher {
   private final LeaderClient leaderClient;
   private final Rendezvous rendezvous;
   private final BacklogWaits backlogWaits;
+  private final RateLimitNotices rateLimitNotices;
+  private final QueueStatistics statistics;
+  private final NamespaceDirectory directory;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final AtomicInteger pollCount = new AtomicInteger();
   private final AtomicInteger offeredTaskCount = new AtomicInteger();
@@ -43,7 +47,9 @@ public final class Matcher {
       Topology topology,
       Transport transport,
       GroupRouter router,
-      NamespaceAuthority authority) {
+      NamespaceAuthority authority,
+      NamespaceDirectory directory) {
+    this.directory = directory;
     RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
     context =
         new MatchingContext(
@@ -56,6 +62,8 @@ public final class Matcher {
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
     leaderClient = new LeaderClient(context, router, backlogWaits);
     rendezvous = new Rendezvous(context);
+    rateLimitNotices = new RateLimitNotices(context);
+    statistics = new QueueStatistics(runtime.getClock());
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
     transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
@@ -66,19 +74,31 @@ public final class Matcher {
   /** Holds a poll on this node until a task is started for it or it expires. */
   public Poll addPoll(PollRequest request) {
     Errors.requireBelowLimit("open polls on this node", pollCount.get(), MAX_POLL_COUNT);
+    rateLimitNotices.recordPoll(request);
     Poll poll = null;
     while (poll == null) {
       poll = queues.computeIfAbsent(request.queue(), this::createQueue).addPoll(request);
     }
     pollCount.incrementAndGet();
-    Futures.runOnSuccess(poll.getResult(), pollCount::decrementAndGet);
+    Futures.handleSuccess(
+        poll.getResult(),
+        task -> {
+          pollCount.decrementAndGet();
+          if (StartedTasks.isWorkflowOrActivityTask(task)) {
+            statistics.recordDispatch(request.queue());
+          }
+        });
     return poll;
   }
 
   /** Claims an idle poll of this node for a task that is about to be created, if that is fair. */
   public @Nullable PollClaim reservePoll(QueueKey key) {
     PollQueue queue = queues.get(key);
-    return queue == null ? null : queue.reservePoll();
+    PollClaim claim = queue == null ? null : queue.reservePoll();
+    if (claim != null) {
+      claim.setStartListener(() -> statistics.recordAddition(key));
+    }
+    return claim;
   }
 
   public OverdueQueues getOverdueQueues() {
@@ -159,6 +179,10 @@ public final class Matcher {
     return offeredTaskCount;
   }
 
+  QueueStatistics getStatistics() {
+    return statistics;
+  }
+
   MatchingContext getContext() {
     return context;
   }
@@ -190,7 +214,9 @@ public final class Matcher {
 
   private CompletableFuture<QueueDescription> describeLocally(QueueId queueId) {
     QueueDescription.Builder description = QueueDescription.newBuilder();
-    PollQueue queue = queues.get(QueueKey.fromProto(queueId));
+    QueueKey key = QueueKey.fromProto(queueId);
+    statistics.describeQueue(key, directory.getTaskRouting(key.namespaceId()), description);
+    PollQueue queue = queues.get(key);
     if (queue != null) {
       queue.describeQueue(description);
     }

@@ -34,6 +34,8 @@ public final class MatchingMethods {
 
   static final PeerMessageType<TaskOffer> OFFER_TASKS =
       new PeerMessageType<>("matching.offer", TrafficClass.DATA, TaskOffer.parser());
+  static final PeerMessageType<QueueId> REPORT_RATE_LIMIT =
+      new PeerMessageType<>("matching.limited", TrafficClass.DATA, QueueId.parser());
   static final PeerMessageType<EvictionConfirmation> CONFIRM_EVICTION =
       new PeerMessageType<>("matching.evicted", TrafficClass.DATA, EvictionConfirmation.parser());
   static final PeerMethod<FetchTasksRequest, TaskBatch> FETCH_TASKS =

@@ -6,7 +6,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The task queues whose next task has waited too long, as their rendezvous nodes have announced.
- * Newer tasks must then not bypass the queue. Thread-safe.
+ * Newer tasks must then not bypass the queue. A queue with a rate limit always counts as overdue.
+ * Thread-safe.
  */
 public final class OverdueQueues {
   /** A task is overdue after this wait. */

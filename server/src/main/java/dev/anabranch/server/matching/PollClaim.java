@@ -18,6 +18,7 @@ public final class PollClaim {
   private final Poller poller;
   private final long claimNanos;
   private final long firstClaimNanos;
+  private volatile Runnable startListener = () -> {};
 
   /** {@code firstClaimNanos} is the time of the first claim that had {@code claimId}. */
   PollClaim(PollQueue queue, Poll poll, String claimId, long claimNanos, long firstClaimNanos) {
@@ -41,6 +42,9 @@ public final class PollClaim {
 
   /** Hands {@code task} to the worker, or releases the poll if nothing was started. */
   public void deliverTask(StartedTask task) {
+    if (StartedTasks.isWorkflowOrActivityTask(task)) {
+      startListener.run();
+    }
     if (task.getKind() == TaskKind.TASK_KIND_NONE
         || task.getKind() == TaskKind.TASK_KIND_EVICTION) {
       releasePoll();
@@ -67,6 +71,11 @@ public final class PollClaim {
 
   @Nullable PollClaim claimPollOfSameWorker() {
     return queue.claimPollOfSameWorker(poll);
+  }
+
+  /** {@code listener} runs if a task is started for this claim. */
+  void setStartListener(Runnable listener) {
+    startListener = listener;
   }
 
   Poll getPoll() {

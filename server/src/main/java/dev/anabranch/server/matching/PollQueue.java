@@ -196,10 +196,7 @@ final class PollQueue {
 
   synchronized void describeQueue(QueueDescription.Builder description) {
     long nowMillis = context.runtime().getClock().getWallClockMillis();
-    description
-        .addAllPollers(recentPollers.listPollersSince(nowMillis - RETENTION.toMillis()))
-        .setWaitingTaskCount(fetchedHints.getCount())
-        .setOldestReadyTimeMillis(nowMillis);
+    description.addAllPollers(recentPollers.listPollersSince(nowMillis - RETENTION.toMillis()));
   }
 
   void cancelPoll(Poll poll) {

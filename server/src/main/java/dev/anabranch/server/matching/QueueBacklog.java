@@ -61,6 +61,10 @@ final class QueueBacklog {
     return window.isEmpty() && unloadedKey == null;
   }
 
+  QueueKey getTarget() {
+    return queue;
+  }
+
   int getOfferedCount() {
     return window.size();
   }

@@ -34,7 +34,7 @@ final class Rendezvous {
                 callQueue(request.getQueue(), queue -> queue.fetchTasks(source, request)));
   }
 
-  /** Adds the queue's waiting tasks to {@code description}. */
+  /** Adds the age of the queue's backlog to {@code description}. */
   CompletableFuture<QueueDescription> describeBacklog(
       QueueId queueId, QueueDescription.Builder description) {
     return callQueue(

@@ -90,7 +90,6 @@ final class RendezvousQueue {
   }
 
   void describeBacklog(QueueDescription.Builder description) {
-    description.setWaitingTaskCount(description.getWaitingTaskCount() + offerNanosByHint.size());
     offerNanosByHint.keySet().stream()
         .mapToLong(TaskHint::getReadyTimeMillis)
         .min()

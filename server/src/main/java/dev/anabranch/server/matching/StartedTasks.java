@@ -73,4 +73,9 @@ public final class StartedTasks {
         .setResponse(response.toByteString())
         .build();
   }
+
+  static boolean isWorkflowOrActivityTask(StartedTask task) {
+    return task.getKind() == TaskKind.TASK_KIND_WORKFLOW
+        || task.getKind() == TaskKind.TASK_KIND_ACTIVITY;
+  }
 }

@@ -60,6 +60,7 @@ public final class TaskBacklog implements StateListener {
   private final SequencedMap<BacklogRoute, QueueBacklog> queues = new LinkedHashMap<>();
 
   private final Set<String> reloadingNamespaces = new HashSet<>();
+  private final QueueStatistics statistics;
   private final BacklogCounter counter;
   private final Counter indexedTasks;
   private final AtomicInteger nodeOfferedCount;
@@ -72,7 +73,8 @@ public final class TaskBacklog implements StateListener {
       WriteLease writeLease,
       NamespaceDirectory directory,
       TaskQueueMetrics metrics) {
-    this.counter = new BacklogCounter(session, metrics, directory);
+    this.statistics = matcher.getStatistics();
+    this.counter = new BacklogCounter(session, metrics, statistics, directory);
     this.context = matcher.getContext();
     this.nodeOfferedCount = matcher.getOfferedTaskCount();
     this.session = session;
@@ -111,7 +113,13 @@ public final class TaskBacklog implements StateListener {
       writer.put(row.key(), row.encodeValue());
       counter.recordChange(row, 1);
       indexedTasks.increment();
-      changeWindow(row, changedQueues, queue -> queue.addRow(row));
+      changeWindow(
+          row,
+          changedQueues,
+          queue -> {
+            queue.addRow(row);
+            statistics.recordAddition(queue.getTarget());
+          });
     }
     changedQueues.forEach(this::offerDueTasks);
   }

@@ -285,6 +285,31 @@ class MatchingTest {
   }
 
   @Test
+  void eagerActivitiesObeyTheRateLimitOnEveryNode() {
+    var poll = worker.createActivityPoll();
+    poll.getTaskQueueMetadataBuilder().setMaxTasksPerSecond(DoubleValue.of(0.1));
+    var firstTask =
+        worker
+            .getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getPollActivityTaskQueueMethod(),
+                poll.build(),
+                Duration.ofSeconds(70));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    for (int index = 0; index < 12; index++) {
+      assertThat(requestEagerActivity("shipment-" + index)).isFalse();
+    }
+    scenario.waitUntil("the first task", firstTask::isDone);
+    assertThat(firstTask.join().getActivityId()).isEqualTo("eager");
+
+    IntStream.range(1, 12).forEach(_ -> worker.pollActivity());
+    scenario.runFor(Duration.ofSeconds(150));
+    assertThat(requestEagerActivity("unlimited")).isTrue();
+  }
+
+  @Test
   void endedTasksDoNotCountTowardsTheRateLimit() {
     scheduleBacklog(1, 15);
     scenario.runFor(Duration.ofSeconds(1));
@@ -340,6 +365,15 @@ class MatchingTest {
     scenario.runFor(Duration.ofMillis(100));
     hold.heal();
     scenario.runFor(Duration.ofMillis(100));
+  }
+
+  /** Returns whether the activity starts eagerly. */
+  private boolean requestEagerActivity(String workflowId) {
+    var command = ManualWorker.createActivity("eager", 0).toBuilder();
+    command.getScheduleActivityTaskCommandAttributesBuilder().setRequestEagerExecution(true);
+    east.getClient().startWorkflow(workflowId);
+    var completion = worker.createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE));
+    return worker.completeTask(completion.addCommands(command)).getActivityTasksCount() > 0;
   }
 
   private void completeFirstTaskAsSticky() {

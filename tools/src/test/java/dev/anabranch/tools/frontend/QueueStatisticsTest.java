@@ -1,0 +1,77 @@
+package dev.anabranch.tools.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.enums.v1.TaskQueueType;
+import io.temporal.api.taskqueue.v1.TaskQueueStats;
+import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class QueueStatisticsTest {
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withPartitionCount(4));
+  private final SimulatedSite east = scenario.getSite("east");
+
+  @Test
+  void wholeBacklogIsCountedAlsoAfterARestart() {
+    ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+    worker.scheduleActivities(
+        "shipment",
+        IntStream.range(0, 500)
+            .mapToObj(index -> ManualWorker.createActivity("step-" + index, 0))
+            .toList());
+    IntStream.range(0, 100).forEach(_ -> worker.pollActivity());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    TaskQueueStats stats = readActivityStats();
+    assertThat(stats.getApproximateBacklogCount()).isEqualTo(400);
+    assertThat(stats.getApproximateBacklogAge().getSeconds()).isBetween(5L, 10L);
+    assertThat(stats.getTasksAddRate()).isBetween(500 / 30f, 500 / 25f);
+    assertThat(stats.getTasksDispatchRate()).isBetween(100 / 30f, 100 / 25f);
+
+    east.killNodes();
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(15));
+    assertThat(readActivityStats().getApproximateBacklogCount()).isEqualTo(400);
+    assertThat(readActivityStats().getTasksAddRate()).isZero();
+  }
+
+  @Test
+  void ratesIncludeTasksThatNeverWaitAndReturnToZero() {
+    east.startWorker();
+    for (int index = 0; index < 80; index++) {
+      east.getClient().startWorkflow("shipment-" + index, Step.runActivity());
+      scenario.runFor(Duration.ofMillis(500));
+    }
+
+    TaskQueueStats stats = readActivityStats();
+    assertThat(stats.getApproximateBacklogCount()).isZero();
+    assertThat(stats.getTasksAddRate()).isBetween(1.8f, 2.1f);
+    assertThat(stats.getTasksDispatchRate()).isBetween(1.8f, 2.1f);
+
+    scenario.runFor(Duration.ofSeconds(31));
+    assertThat(readActivityStats().getTasksDispatchRate()).isZero();
+  }
+
+  private TaskQueueStats readActivityStats() {
+    return east.getClient()
+        .call(
+            WorkflowServiceGrpc.getDescribeTaskQueueMethod(),
+            DescribeTaskQueueRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskQueue(RequestFactory.TASK_QUEUE)
+                .setTaskQueueType(TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY)
+                .setReportStats(true)
+                .build())
+        .getStats();
+  }
+}
