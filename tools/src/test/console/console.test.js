@@ -304,6 +304,23 @@ test("locks the selectors during a failover, and closes the dialog on navigation
   await dialog.waitFor({ state: "detached" });
 });
 
+test("shows a refusal that arrives after the failover dialog was closed", async () => {
+  const dialog = page.getByRole("dialog");
+  const heldRoute = new Promise((resolve) => page.route(/FailoverNamespace/, resolve));
+  await openPage("Namespaces");
+  await page.getByRole("button", { name: "Fail over…" }).click();
+  await dialog.getByRole("combobox").first().selectOption("central");
+  await page.getByRole("button", { name: "Fail over", exact: true }).click();
+  await page.getByRole("button", { name: "Close" }).click();
+  await dialog.waitFor({ state: "detached" });
+
+  await (await heldRoute).fulfill({ status: 503, body: "failover refused" });
+
+  await dialog.getByText("The failover to central failed: failover refused").waitFor();
+  await page.unrouteAll();
+  await page.getByRole("button", { name: "Close" }).click();
+});
+
 test("relays to another node of a site whose first node is paused", async () => {
   signalNodes(/central-1/, "SIGSTOP");
   const response = await callCentral("ListNamespaces", { namespace: undefined });
@@ -408,6 +425,16 @@ test("shows a site without a quorum as failed, and does not offer it as a target
   assert.ok(await page.getByRole("button", { name: "Fail over", exact: true }).isDisabled());
   await saveScreenshot("failed-target");
   await page.getByRole("button", { name: "Close" }).click();
+});
+
+test("lists the silent nodes of a site without a quorum", async () => {
+  await page.goto(`${CONSOLE_URL}#nodes?site=west`);
+
+  await page.getByRole("row", { name: /^west-1 .*live/ }).waitFor();
+  assert.equal(await page.getByRole("row", { name: /^west-[23] .*down/ }).count(), 2);
+  await saveScreenshot("nodes-without-quorum");
+  await page.goto(`${CONSOLE_URL}#namespaces?site=east`);
+  await page.getByRole("heading", { name: "Namespaces" }).waitFor();
 });
 
 test("says that the namespaces are incomplete if the site cannot confirm them", async () => {

@@ -89,7 +89,10 @@ export async function openFailoverDialog(view, record, notice = "") {
       }),
     );
     isSubmitting = false;
-    if (result instanceof Error) {
+    if (result instanceof Error && !dialog.open) {
+      const failure = `The failover to ${request.targetSite} failed: ${result.message}`;
+      await openFailoverDialog(view, record, failure);
+    } else if (result instanceof Error) {
       Object.assign(outcome, { className: "bad", textContent: result.message });
       updateRequest({});
     } else {

@@ -1,19 +1,35 @@
-import { callSite } from "./api.js";
+import { callSite, captureFailure, fetchNodeProbes } from "./api.js";
 import { createBadge, createElement, createHeading, createNote, createTable } from "./dom.js";
 import { formatConstant, formatCount } from "./format.js";
+
+const STATUS_TIMEOUT_MILLIS = 2000;
 
 /** @type {Page} */
 export const nodesPage = {
   title: "Nodes",
   refreshes: true,
   async render(view) {
-    const status = await callSite(view.site, "ListNodes", {});
+    const title = createElement("h1", {}, `Nodes of site ${view.site}`);
+    const { probes, status } = await readNodes(view.site);
+    if (status instanceof Error) {
+      if (probes.length === 0) {
+        throw status;
+      }
+      return [
+        title,
+        createTable(
+          ["Node", "State"],
+          probes.map(({ name, answers }) => [name, createProbeBadge(answers)]),
+        ),
+        createNote(`Replicas and partitions are unknown: ${status.message}`),
+      ];
+    }
     const moving = formatCount(status.movingGroupCount, "group");
     return [
-      createElement("h1", {}, `Nodes of site ${view.site}`),
+      title,
       createTable(
         ["Node", "Zone", "Peer address", "State", "Replicas", "Lagging replicas", "Leaders"],
-        status.nodes.map(listNodeCells),
+        status.nodes.map((node) => listNodeCells(node, probes)),
       ),
       createHeading("Partitions"),
       createNote(`${moving} moving, ${status.leaderlessGroupCount} without a leader.`),
@@ -25,11 +41,39 @@ export const nodesPage = {
   },
 };
 
-/** @param {MemberStatus} node */
-function listNodeCells({ member, live, replicaCount, laggingReplicaCount, leaderCount }) {
+/**
+ * The site's own list needs a quorum, so it gets a short timeout if a node is silent.
+ *
+ * @param {string} site
+ */
+async function readNodes(site) {
+  const statusCall = captureFailure(callSite(site, "ListNodes", {}));
+  /** @type {Promise<Error>} */
+  const timeout = new Promise((resolve) =>
+    setTimeout(resolve, STATUS_TIMEOUT_MILLIS, new Error("no quorum of the site has answered.")),
+  );
+  const probeResult = await captureFailure(fetchNodeProbes(site));
+  const probes = probeResult instanceof Error ? [] : probeResult;
+  const hasSilentNode = probes.some((probe) => !probe.answers);
+  const status = await (hasSilentNode ? Promise.race([statusCall, timeout]) : statusCall);
+  return { probes, status };
+}
+
+/** @param {boolean} answers */
+function createProbeBadge(answers) {
+  return answers ? createBadge("live", "good") : createBadge("down or unreachable", "bad");
+}
+
+/**
+ * @param {MemberStatus} node
+ * @param {NodeProbe[]} probes
+ */
+function listNodeCells({ member, live, replicaCount, laggingReplicaCount, leaderCount }, probes) {
+  const answers = probes.find((probe) => probe.name === member.name)?.answers ?? true;
+  const liveness = live ? createProbeBadge(answers) : createBadge("down", "bad");
   const state =
     member.state === "MEMBER_STATE_ACTIVE"
-      ? createBadge(live ? "live" : "down", live ? "good" : "bad")
+      ? liveness
       : createBadge(formatConstant(member.state), "warning");
   const counts = [replicaCount, laggingReplicaCount, leaderCount].map(String);
   return [member.name, member.zone, member.peerAddress, state, ...counts];
