@@ -12,6 +12,7 @@ import dev.anabranch.protocol.replication.Fence;
 import dev.anabranch.protocol.replication.FenceRequest;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
+import dev.anabranch.protocol.replication.RelayedPartitionCall;
 import dev.anabranch.protocol.replication.SiteChangeBarrier;
 import dev.anabranch.server.replication.ReplicationControl;
 import java.time.Duration;
@@ -34,12 +35,14 @@ final class ReplicationProbe {
   private static final Duration TARGET_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   private final ReplicationControl control;
+  private final PartitionRelay relay;
   private final NodeClock clock;
   private final EventLoop loop;
   private final int partitionCount;
 
   ReplicationProbe(FailoverContext context) {
     this.control = new ReplicationControl(context.router());
+    this.relay = new PartitionRelay(context);
     this.clock = context.runtime().getClock();
     this.loop = context.runtime().getControlLoop();
     this.partitionCount = context.topology().getPartitionCount();
@@ -53,20 +56,17 @@ final class ReplicationProbe {
     return retryOnAllPartitions(
         timeout,
         (partitionIndex, remainingTime) ->
-            control
-                .getStatus(
-                    namespace.getActiveSite(),
-                    partitionIndex,
-                    namespace.getId(),
-                    extendLastCall(remainingTime))
+            readStatus(
+                    namespace, partitionIndex, namespace.getActiveSite(), targetSite, remainingTime)
                 .thenApply(status -> requireLowLag(status, targetSite))
                 .thenCompose(
                     _ ->
-                        control.getStatus(
-                            targetSite,
+                        readStatus(
+                            namespace,
                             partitionIndex,
-                            namespace.getId(),
-                            extendLastCall(remainingTime)))
+                            targetSite,
+                            namespace.getActiveSite(),
+                            remainingTime))
                 .thenApply(status -> requireRecovered(status, targetSite)));
   }
 
@@ -98,7 +98,11 @@ final class ReplicationProbe {
     return retryOnAllPartitions(
         timeout,
         (partitionIndex, remainingTime) ->
-            control.fenceAndDrain(attempt.getSourceSite(), partitionIndex, request, remainingTime));
+            relay.callPartition(
+                createCall(attempt.getSourceSite(), partitionIndex, remainingTime)
+                    .setFence(request)
+                    .build(),
+                attempt.getTargetSite()));
   }
 
   /**
@@ -181,6 +185,26 @@ final class ReplicationProbe {
                       }
                       return status;
                     }));
+  }
+
+  private CompletableFuture<PartitionStatus> readStatus(
+      NamespaceRecord namespace,
+      int partitionIndex,
+      String site,
+      String relaySite,
+      Duration remainingTime) {
+    RelayedPartitionCall.Builder call =
+        createCall(site, partitionIndex, extendLastCall(remainingTime));
+    call.getGetStatusBuilder().setNamespaceId(namespace.getId());
+    return relay.callPartition(call.build(), relaySite);
+  }
+
+  private static RelayedPartitionCall.Builder createCall(
+      String site, int partitionIndex, Duration timeout) {
+    return RelayedPartitionCall.newBuilder()
+        .setSite(site)
+        .setPartitionIndex(partitionIndex)
+        .setTimeoutMillis(timeout.toMillis());
   }
 
   private CompletableFuture<SiteProgress> measureProgress(

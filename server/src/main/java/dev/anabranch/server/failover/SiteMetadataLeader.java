@@ -45,6 +45,8 @@ final class SiteMetadataLeader implements GroupLeader {
                     .setFromNewIncarnation(leader.leaseHolder.isNewIncarnation())
                     .build()));
     endpoint.register(
+        PartitionRelay.METHOD, (_, call) -> new PartitionRelay(context).callDirectly(call));
+    endpoint.register(
         DirectoryClient.RELAY,
         (_, relayed) ->
             context
