@@ -132,7 +132,15 @@ public final class NamespaceCommand {
               .addAllSites(sites)
               .setSettings(settings.buildUpdate())
               .build();
-      admin.callAndPrint(stub -> stub.updateNamespace(request), NamespacePrinter::printRecord);
+      admin.callAndPrint(
+          stub -> stub.updateNamespace(request),
+          (namespace, output) -> {
+            NamespacePrinter.printRecord(namespace, output);
+            if (request.getSettings().hasRetention()
+                && namespace.getSettings().hasPreviousRetention()) {
+              RetentionPrinter.printDeletions(namespace, admin, output);
+            }
+          });
     }
   }
 

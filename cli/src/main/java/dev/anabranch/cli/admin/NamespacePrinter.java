@@ -44,7 +44,7 @@ final class NamespacePrinter {
         "Leaving sites",
         String.join(", ", namespace.getSiteChange().getLeavingSitesList()));
     printField(output, "Retired sites", String.join(", ", namespace.getRetiredSitesList()));
-    printField(output, "Retention", formatDuration(settings.getRetention()));
+    printField(output, "Retention", RetentionPrinter.describeRetention(settings));
     if (namespace.getReplicated()) {
       printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");
       printField(output, "Keep runs closed", settings.getKeepRunsClosed() ? "on" : "off");

@@ -22,7 +22,8 @@ final class SettingsOptions {
   @Option(
       names = "--retention",
       paramLabel = "DURATION",
-      description = "How long a closed run is kept. Initially 3d.")
+      description =
+          "How long a closed run is kept, such as 30d or 7y. Initially 3d. A shorter one takes effect after a grace period, 24h by default.")
   void setRetention(Duration retention) {
     update.setRetention(Durations.fromMillis(retention.toMillis()));
   }

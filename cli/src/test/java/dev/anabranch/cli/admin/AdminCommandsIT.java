@@ -97,6 +97,21 @@ class AdminCommandsIT {
   }
 
   @Test
+  void shorterRetentionPrintsWhatItDeletes() throws IOException {
+    runAt("east", "namespace", "create", "archive", "--retention=7y").requireOutput();
+
+    assertThat(runAt("east", "namespace", "update", "archive", "--retention=84m").requireOutput())
+        .contains(
+            "84 minutes",
+            "all sites delete the runs with CloseTime <=",
+            "archive --retention 2555d",
+            "Runs that match now: 0");
+    assertThat(runAt("east", "namespace", "update", "archive", "--retention=2w").requireOutput())
+        .containsPattern("Retention +14d\n")
+        .doesNotContain("delete");
+  }
+
+  @Test
   void forcedFailoverIsReportedWithItsRollbacksBranchesAndLateSignals() throws IOException {
     runAt("east", "namespace", "create", "freight", "--automatic-failover=false").requireOutput();
     try (SiteClient east = new SiteClient(cluster.getAddress("east"), "freight");

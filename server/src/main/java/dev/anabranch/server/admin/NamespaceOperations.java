@@ -17,6 +17,7 @@ import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.namespace.NamespaceEditor;
+import dev.anabranch.server.namespace.RetentionPeriods;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -109,6 +110,8 @@ final class NamespaceOperations {
   /** Also starts a change to {@code sites}, unless that list is empty. */
   CompletableFuture<NamespaceRecord> updateNamespace(
       NamespaceRecord namespace, SettingsUpdate settings, List<String> sites, CallContext context) {
+    RetentionPeriods.requireGracePeriodSupport(
+        namespace.getSettings(), settings, directory.getFormatVersion());
     UpdateNamespaceCommand.Builder command =
         UpdateNamespaceCommand.newBuilder()
             .setNamespaceId(namespace.getId())

@@ -25,6 +25,7 @@ public record NodeConfig(
     List<Site> sites,
     Membership membership,
     Replication replication,
+    Retention retention,
     Resources resources,
     Reconciliation reconciliation,
     SecurityConfig security,
@@ -55,6 +56,9 @@ public record NodeConfig(
 
   /** Log shipping between sites. {@code logLimit} applies per partition and namespace. */
   public record Replication(ByteSize logLimit) {}
+
+  /** A shorter retention of a namespace takes effect after {@code gracePeriod}. */
+  public record Retention(Duration gracePeriod) {}
 
   /** Threads, memory and disk. A thread count or cache size of 0 is derived from the machine. */
   public record Resources(

@@ -75,6 +75,8 @@ final class YamlCodec {
           .properties()
           .removeIf(entry -> entry.getValue().equals(defaultSection.get(entry.getKey())));
     }
+    tree.properties()
+        .removeIf(section -> section.getValue().isObject() && section.getValue().isEmpty());
     return formatYaml(tree);
   }
 

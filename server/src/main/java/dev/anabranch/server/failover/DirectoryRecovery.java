@@ -18,6 +18,7 @@ import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
 import dev.anabranch.server.namespace.NamespaceSites;
+import dev.anabranch.server.namespace.RetentionPeriods;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -268,6 +269,9 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
                   context.topology().getSites(),
                   change.getRevision())
               .toBuilder()
+              .setSettings(
+                  RetentionPeriods.resumeGracePeriod(
+                      namespace.getSettings(), backupMillis, nowMillis))
               .setFailoverVersionFloor(
                   FailoverVersions.getDeclaredVersion(
                       version, FailoverVersions.getSiteIndex(version), nowMillis)));

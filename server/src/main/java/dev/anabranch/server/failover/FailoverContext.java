@@ -17,6 +17,7 @@ record FailoverContext(
     DirectoryCache cache,
     DirectoryClient directoryClient,
     Duration tombstoneRetention,
+    Duration retentionGracePeriod,
     int maxFormatVersion) {
 
   String getLocalSite() {

@@ -35,6 +35,7 @@ public final class FailoverModule {
       List<InitialNamespace> initialNamespaces,
       BackupDirectoryFile backupFile,
       Duration tombstoneRetention,
+      Duration retentionGracePeriod,
       int maxFormatVersion) {
     this.backupFile = backupFile;
     EventLoop controlLoop = runtime.getControlLoop();
@@ -50,6 +51,7 @@ public final class FailoverModule {
             cache,
             directoryClient,
             tombstoneRetention,
+            retentionGracePeriod,
             maxFormatVersion);
     authority = new LeaseAuthority(runtime, cache, localSite);
     GlobalMetadataLeader.hostService(context, initialNamespaces);

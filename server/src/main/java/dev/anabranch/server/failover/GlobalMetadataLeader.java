@@ -142,7 +142,12 @@ final class GlobalMetadataLeader implements GroupLeader {
               change -> namespaceEditor.createNamespace(change, command.getCreateNamespace()));
       case UPDATE_NAMESPACE ->
           stageChange(
-              change -> namespaceEditor.updateNamespace(change, command.getUpdateNamespace()));
+              change ->
+                  namespaceEditor.updateNamespace(
+                      change,
+                      command.getUpdateNamespace(),
+                      context.runtime().getClock().getWallClockMillis(),
+                      context.retentionGracePeriod()));
       case DELETE_NAMESPACE ->
           stageChange(
               change ->

@@ -6,8 +6,10 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.namespace.UpdateNamespaceCommand;
 import io.temporal.api.errordetails.v1.NamespaceAlreadyExistsFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -66,16 +68,25 @@ public final class NamespaceEditor {
     change.putNamespace(namespace);
   }
 
-  public void updateNamespace(DirectoryChange change, UpdateNamespaceCommand command) {
+  public void updateNamespace(
+      DirectoryChange change,
+      UpdateNamespaceCommand command,
+      long nowMillis,
+      Duration retentionGracePeriod) {
     NamespaceRecord namespace = change.getNamespace(command.getNamespaceId());
     if (command.getSitesCount() > 0) {
       namespace =
           NamespaceSites.requestSites(change, namespace, resolveSites(command.getSitesList()));
     }
+    NamespaceSettings current = namespace.getSettings();
+    NamespaceSettings settings = SettingsEditor.applyUpdate(current, command.getSettings());
+    RetentionPeriods.requireGracePeriodSupport(
+        current, command.getSettings(), change.getBase().getFormatVersion());
     NamespaceRecord.Builder updated =
         namespace.toBuilder()
             .setSettings(
-                SettingsEditor.applyUpdate(namespace.getSettings(), command.getSettings()));
+                RetentionPeriods.updateGracePeriod(
+                    current, settings, nowMillis, retentionGracePeriod));
     requireSecondSiteIfNeeded(NamespaceSites.cancelChange(updated.build()));
     requireSecondSiteIfNeeded(NamespaceSites.completeChange(updated.build()));
     change.putNamespace(updated);

@@ -101,6 +101,7 @@ public final class Node implements AutoCloseable {
             config.namespaces(),
             BackupDirectoryFile.openFile(environment.disk(), getBackupDirectory(environment)),
             config.reconciliation().tombstoneRetention(),
+            config.retention().gracePeriod(),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     PartitionHost partitionHost = createPartitionHost(config, environment);

@@ -1,7 +1,6 @@
 package dev.anabranch.server.retention;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -9,6 +8,7 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.server.namespace.RetentionPeriods;
 import dev.anabranch.server.partition.NamespaceScan;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
@@ -43,7 +43,7 @@ final class RollbackExpiry {
       return;
     }
     nextSweepMillisByNamespace.put(namespace.getId(), nowMillis + SWEEP_INTERVAL_MILLIS);
-    long retentionMillis = Durations.toMillis(namespace.getSettings().getRetention());
+    long retentionMillis = RetentionPeriods.getEffectiveMillis(namespace.getSettings(), nowMillis);
     long limitMillis = nowMillis - Math.max(MIN_AGE_MILLIS, retentionMillis);
     deleteRecords(PartitionTable.ROLLBACK, namespace.getId(), limitMillis);
     deleteRecords(PartitionTable.ROLLBACK_PART, namespace.getId(), limitMillis);

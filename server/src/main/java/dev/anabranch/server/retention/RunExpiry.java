@@ -1,12 +1,12 @@
 package dev.anabranch.server.retention;
 
-import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.namespace.RetentionPeriods;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.PartitionTable;
@@ -59,7 +59,10 @@ final class RunExpiry implements RowSweep.RowHandler {
   public boolean isDue(String namespaceId, KeyParser fields) {
     NamespaceRecord namespace = store.getContext().getDirectory().findById(namespaceId);
     long retentionMillis =
-        namespace == null ? 0 : Durations.toMillis(namespace.getSettings().getRetention());
+        namespace == null
+            ? 0
+            : RetentionPeriods.getEffectiveMillis(
+                namespace.getSettings(), store.getContext().getWallClockMillis());
     return retentionMillis > 0
         && fields.readLong() + retentionMillis <= store.getContext().getWallClockMillis()
         && store.getWriteLease().isWritable(namespaceId);

@@ -13,6 +13,8 @@ membership:
   shutdown-timeout: 20s
 replication:
   log-limit: 1GiB
+retention:
+  grace-period: 24h
 resources:
   event-loops: 0
   background-threads: 0

@@ -49,6 +49,7 @@ final class NodeConfigWriter {
     if (options.initialRelease() == null) {
       builder.setValue("resources.standby-warm-up", false);
       builder.setValue("resources.startup-warm-up", false);
+      builder.setValue("retention.grace-period", "0");
     }
     options.settings().forEach(builder::setValue);
     return builder.build();
