@@ -14,6 +14,7 @@ import dev.anabranch.cli.tool.CheckCommand;
 import dev.anabranch.cli.tool.ClusterCommand;
 import dev.anabranch.cli.tool.DemoCommand;
 import dev.anabranch.cli.tool.TimeOperationsCommand;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -93,6 +94,7 @@ public final class AnabranchCommand {
     ErrorPrinter errorPrinter = new ErrorPrinter();
     return commandLine
         .registerConverter(Duration.class, new DurationConverter())
+        .registerConverter(Path.class, new PathConverter())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(errorPrinter)
         .setExecutionExceptionHandler(errorPrinter);

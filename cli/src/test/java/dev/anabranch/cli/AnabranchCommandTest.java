@@ -38,6 +38,10 @@ class AnabranchCommandTest {
           cluster up --dir DIR --sites 2              | 1 | the site count is 2, expected 1 or 3
           cluster up --dir DIR --base-port 0 --set a=b | 1 | unknown key
           cluster status --dir DIR                    | 1 | holds no cluster
+          backup create --dir s3://bucket/east --address 127.0.0.1:0 | 2 | not a URL
+          server --config=~/node.yaml                 | 2 | ~ is not expanded
+          cluster status --dir=$SITES                 | 2 | variables are not expanded
+          cluster status --dir=                       | 2 | the path is empty
           bench --workload hot                        | 2 | long-history
           check --scenario external                   | 1 | --site is required
           """)

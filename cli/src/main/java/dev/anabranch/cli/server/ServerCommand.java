@@ -78,7 +78,7 @@ public final class ServerCommand implements Callable<Integer> {
             restored, insecure, backupDirectory, allSitesLost, configFile, acceptDataLoss);
     if (checkOnly) {
       ServerProcess.checkConfig(config, options);
-      HeapRequirement.checkHeap(config, Runtime.getRuntime().maxMemory());
+      HeapRequirement.checkHeap(Runtime.getRuntime().maxMemory());
       command
           .commandLine()
           .getOut()

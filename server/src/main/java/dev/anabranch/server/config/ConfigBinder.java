@@ -37,7 +37,7 @@ final class ConfigBinder {
             ByteSize.class, ByteSize::parseSize,
             Duration.class, Durations::parseDuration,
             Instant.class, ConfigBinder::parseInstant,
-            Path.class, text -> baseDirectory.resolve(text).normalize());
+            Path.class, text -> baseDirectory.resolve(LocalPaths.parsePath(text)).normalize());
   }
 
   static String getKey(RecordComponent component) {

@@ -51,7 +51,7 @@ public final class ServerMain {
       NodeConfig config, ServerOptions options, Consumer<ServerProcess> startListener)
       throws IOException {
     ProcessLogging.configureLogging(config);
-    HeapRequirement.checkHeap(config, Runtime.getRuntime().maxMemory());
+    HeapRequirement.checkHeap(Runtime.getRuntime().maxMemory());
     new ServerSupervisor(config, options).runServers(startListener);
   }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConfigFileTest {
   private static final String MINIMAL_CONFIG =
@@ -50,7 +51,10 @@ final class ConfigFileTest {
 
     ConfigFile.writeConfig(file, config);
 
-    assertThat(file).content().contains("event-loops: 3").doesNotContain("log-segment-size");
+    assertThat(file)
+        .content()
+        .contains("event-loops: 3")
+        .doesNotContain("log-segment-size", "retention");
   }
 
   @Test
@@ -127,6 +131,36 @@ final class ConfigFileTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "~/x",
+        "~ann/x",
+        "${DIR}/x",
+        "/srv/$NODE",
+        "$(pwd)/x",
+        "%DIR%/x",
+        "/srv/{{ node }}",
+        "s3://bucket/east",
+        "file:///srv/x",
+        "nas:/export",
+        "ann@10.0.0.1:data",
+        "C:\\data",
+        "\"/srv/x\""
+      })
+  void refusesAPathThatNeedsInterpretation(String path) {
+    assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG, Map.of("ANABRANCH_DATA_DIRECTORY", path)))
+        .hasMessageContaining("data-directory: invalid value '" + path + "'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"my data", "./~", "./s3:", "x~1", "backup-2030-01-31T12:30:00", "a@b", "ann's"})
+  void acceptsAnUnusualLocalPath(String path) throws IOException {
+    assertThat(readConfig(MINIMAL_CONFIG, Map.of("ANABRANCH_DATA_DIRECTORY", path)).dataDirectory())
+        .isEqualTo(directory.resolve(path).normalize());
+  }
+
   @Test
   void readsUtf16WithWindowsLineEndings() throws IOException {
     Path file = directory.resolve("windows.yaml");
@@ -137,7 +171,15 @@ final class ConfigFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"500ms, PT0.5S", "1h30m, PT1H30M", "5 minutes, PT5M", "1.5s, PT1.5S", "0, PT0S"})
+  @CsvSource({
+    "500ms, PT0.5S",
+    "1h30m, PT1H30M",
+    "5 minutes, PT5M",
+    "1.5s, PT1.5S",
+    "0, PT0S",
+    "2w, P14D",
+    "7y, P2555D"
+  })
   void parsesDurations(String text, Duration expected) {
     assertThat(Durations.parseDuration(text)).isEqualTo(expected);
     assertThat(Durations.parseDuration(Durations.formatDuration(expected))).isEqualTo(expected);

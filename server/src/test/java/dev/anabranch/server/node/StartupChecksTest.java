@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class StartupChecksTest {
   private static final ServerOptions DEFAULT_OPTIONS = new ServerOptions(false, false);
@@ -38,26 +37,11 @@ final class StartupChecksTest {
     ServerProcess.checkConfig(config, new ServerOptions(false, true));
   }
 
-  @ParameterizedTest
-  @CsvSource({"listen.client", "listen.peer"})
-  void aListenerBeyondLoopbackNeedsAHeapOfOneGibibyte(String key) {
-    NodeConfig config = createBuilder().setValue(key, "0.0.0.0:0").build();
-
-    assertThatThrownBy(() -> HeapRequirement.checkHeap(config, 512 << 20))
-        .hasMessageContainingAll("512 MiB", "-Xmx1g");
-    HeapRequirement.checkHeap(config, 910 << 20);
-    HeapRequirement.checkHeap(createBuilder().build(), 512 << 20);
-  }
-
   @Test
-  @ExpectedToFail(
-      value = "A node on loopback starts with a heap that calls at the size limits exhaust",
-      withExceptions = AssertionError.class)
-  void aNodeOnLoopbackRefusesAnInsufficientHeap() {
-    NodeConfig config = createBuilder().build();
-
-    assertThatThrownBy(() -> HeapRequirement.checkHeap(config, 256 << 20))
-        .hasMessageContainingAll("256 MiB", "-Xmx1g");
+  void everyNodeNeedsAHeapOfOneGibibyte() {
+    assertThatThrownBy(() -> HeapRequirement.checkHeap(512 << 20))
+        .hasMessageContainingAll("512 MiB", "-Xmx1g");
+    HeapRequirement.checkHeap(910 << 20);
   }
 
   @Test
