@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import java.util.function.Function;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
@@ -89,6 +90,20 @@ public final class HeadOperations {
       editHead(entry).getIndexUpdateBuilder().setLastRunId(lastRunId);
     }
     writer.publishRunChanges(entry, runChanges);
+  }
+
+  /** See {@link Partition#amendRun}. */
+  boolean amendRun(WorkflowEntry entry, Function<WorkflowSnapshot, RunState> amendment) {
+    if (entry.isQuarantined() || heads.isNamespaceDeleted(entry.getKey())) {
+      return false;
+    }
+    RunState run = amendment.apply(entry.createSnapshot());
+    if (run.equals(entry.getState().getRun())) {
+      return false;
+    }
+    entry.setState(entry.getState().toBuilder().setRun(run).build(), entry.getRecentEvents());
+    heads.writeHead(entry);
+    return true;
   }
 
   public void beginQuarantine(WorkflowEntry entry, String reason) {

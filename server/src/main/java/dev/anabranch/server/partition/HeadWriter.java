@@ -208,7 +208,7 @@ final class HeadWriter {
     }
   }
 
-  private boolean isNamespaceDeleted(WorkflowKey key) {
+  boolean isNamespaceDeleted(WorkflowKey key) {
     NamespaceRecord namespace = context.getDirectory().findById(key.namespaceId());
     return namespace != null && namespace.getDeleted();
   }

@@ -255,6 +255,14 @@ public final class WorkflowStore implements Partition {
     return deleteRun(key, runId, _ -> true);
   }
 
+  @Override
+  public CompletableFuture<Boolean> amendRun(WorkflowKey key, Function<WorkflowSnapshot, RunState> amendment) {
+    return queues.submitOperation(
+        key,
+        List.of(),
+        (entry, _) -> CompletableFuture.completedFuture(entry).thenApply(_ -> heads.amendRun(entry, amendment)));
+  }
+
   /** Deletes the run if it satisfies {@code condition} when the deletion is decided. */
   public CompletableFuture<Void> deleteRun(
       WorkflowKey key, String runId, Predicate<RunState> condition) {

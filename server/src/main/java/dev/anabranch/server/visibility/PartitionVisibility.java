@@ -1,5 +1,6 @@
 package dev.anabranch.server.visibility;
 
+import dev.anabranch.server.store.WorkflowKey;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -53,6 +54,7 @@ final class PartitionVisibility implements GroupLeader {
     this.clock = clock;
     this.counters = new RunCounters(session);
     partition.addStateListener(this::indexChange);
+    new AttributeBackfill(partition, (key, run) -> indexRun(key, run, session)).start();
   }
 
   CompletableFuture<RunList> listRuns(ScanRequest request) {
@@ -181,16 +183,22 @@ final class PartitionVisibility implements GroupLeader {
 
   private void indexChange(StateChange change, KeyValueWriter writer) {
     for (RunChange run : change.runChanges()) {
-      if (change.cause() != StateChange.Cause.REBUILD && isUnindexedChange(run)) {
-        continue;
+      if (change.cause() == StateChange.Cause.REBUILD || !isUnindexedChange(run)) {
+        indexRun(change.key(), run, writer);
       }
-      String namespaceId = change.key().namespaceId();
-      WorkflowExecutionInfo before = summarizeRun(change, run.before());
-      WorkflowExecutionInfo after = summarizeRun(change, run.after());
-      if (before != null && before.equals(after)) {
-        continue;
-      }
-      IndexWriter.replaceRows(writer, namespaceId, before, after);
+    }
+  }
+
+  private void indexRun(WorkflowKey key, RunChange run, KeyValueWriter writer) {
+    WorkflowExecutionInfo before = summarizeRun(key, run.before());
+    WorkflowExecutionInfo after = summarizeRun(key, run.after());
+    if (before != null && before.equals(after)) {
+      return;
+    }
+    String namespaceId = key.namespaceId();
+    IndexWriter.replaceRows(writer, namespaceId, before, after);
+    if (before == null || after == null || before.getStatus() != after.getStatus()
+        || !IndexLayout.forRun(namespaceId, before).equals(IndexLayout.forRun(namespaceId, after))) {
       updateCount(writer, namespaceId, before, -1);
       updateCount(writer, namespaceId, after, 1);
     }
@@ -216,11 +224,11 @@ final class PartitionVisibility implements GroupLeader {
   }
 
   private static @Nullable WorkflowExecutionInfo summarizeRun(
-      StateChange change, @Nullable RunState run) {
+      WorkflowKey key, @Nullable RunState run) {
     if (run == null) {
       return null;
     }
-    WorkflowExecutionInfo info = RunDescriptions.buildExecutionInfo(change.key().workflowId(), run);
+    WorkflowExecutionInfo info = RunDescriptions.buildExecutionInfo(key.workflowId(), run);
     return Runs.isOpen(run)
         ? info.toBuilder()
             .clearHistoryLength()

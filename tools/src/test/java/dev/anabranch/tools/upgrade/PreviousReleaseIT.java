@@ -1,5 +1,6 @@
 package dev.anabranch.tools.upgrade;
 
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -172,6 +173,20 @@ class PreviousReleaseIT {
       assertContainsFields(assertions, site, ApiSnapshot.readSnapshot(getClient(site)), expected);
     }
     assertions.assertAll();
+    for (SiteClient client : clients.values()) {
+      waitForBuildIds(client);
+    }
+  }
+
+  /** Releases before 0.4.0 did not index the builds of unversioned workers. */
+  private static void waitForBuildIds(SiteClient client) throws IOException {
+    var request =
+        CountWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setQuery("BuildIds = 'unversioned' AND WorkflowId IN ('pending-timer', 'running-activity', 'parent')")
+            .build();
+    Polling.waitUntil(
+        "the backfill of BuildIds", TIMEOUT, () -> client.getWorkflowService().countWorkflowExecutions(request).getCount() == 3);
   }
 
   /** A newer release can add fields to a response, but must not change or drop any. */
