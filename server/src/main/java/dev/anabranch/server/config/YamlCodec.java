@@ -1,5 +1,7 @@
 package dev.anabranch.server.config;
 
+import java.util.regex.Pattern;
+import java.io.StringReader;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
@@ -36,13 +38,22 @@ import org.yaml.snakeyaml.nodes.Tag;
 /** Parses YAML into a {@link ConfigTree} with line numbers, and formats records as YAML. */
 final class YamlCodec {
   private static final int MAX_DEPTH = 16;
+  private static final Pattern SEPARATING_SPACES = Pattern.compile("(?m)(?<=^|[:,-])\\p{Zs}+");
   private static final ObjectMapper MAPPER = createMapper();
 
   private YamlCodec() {}
 
   static ConfigTree parseYaml(Reader reader, String sourceName) {
     try {
-      Node root = new Yaml().compose(reader);
+      return parseText(reader.readAllAsString(), sourceName);
+    } catch (IOException | YAMLException e) {
+      throw new ConfigException(sourceName + ": not YAML in UTF-8: " + e.getMessage(), e);
+    }
+  }
+
+  private static ConfigTree parseText(String text, String sourceName) {
+    try {
+      Node root = new Yaml().compose(new StringReader(normalizeSpaces(text)));
       return root == null
           ? new ConfigTree.Empty(sourceName)
           : convertNode(root, sourceName, formatOrigin(root, sourceName), 0);
@@ -51,9 +62,12 @@ final class YamlCodec {
       String context = e.getContext() == null ? "" : e.getContext() + ", ";
       throw new ConfigException(
           "%s:%d: invalid YAML: %s%s".formatted(sourceName, line, context, e.getProblem()), e);
-    } catch (YAMLException e) {
-      throw new ConfigException(sourceName + ": not YAML in UTF-8: " + e.getMessage(), e);
     }
+  }
+
+  /** Text that is copied from a web page can have no-break spaces where YAML needs spaces. */
+  private static String normalizeSpaces(String text) {
+    return SEPARATING_SPACES.matcher(text).replaceAll(spaces -> " ".repeat(spaces.group().length()));
   }
 
   static String formatYaml(Object value) {

@@ -162,6 +162,12 @@ final class ConfigFileTest {
   }
 
   @Test
+  void readsNoBreakSpacesAsSeparators() throws IOException {
+    assertThat(readConfig(MINIMAL_CONFIG.replace(' ', (char) 0xa0), Map.of()))
+        .isEqualTo(readConfig(MINIMAL_CONFIG, Map.of()));
+  }
+
+  @Test
   void readsUtf16WithWindowsLineEndings() throws IOException {
     Path file = directory.resolve("windows.yaml");
     Files.writeString(file, MINIMAL_CONFIG.replace("\n", "\r\n"), StandardCharsets.UTF_16);
