@@ -102,20 +102,21 @@ public final class VersionRouter {
   }
 
   /**
-   * Returns the share of workflow IDs for which {@link #selectTarget} returns {@code versionId}.
+   * Returns the share of the workflow IDs of {@code percentile} for which {@link #selectTarget} returns {@code versionId}.
    */
   public static double getTargetShare(
       TaskRouting routing,
       TaskQueueType type,
       String queueName,
       String directive,
+      int percentile,
       String versionId) {
     QueueRouting queue = getQueueRouting(routing, type, queueName);
     String directedId = findDirectedTarget(queue, type, directive);
     if (directedId != null) {
       return directedId.equals(versionId) ? 1 : 0;
     }
-    double rampShare = queue.getRampPercentage() / 100.0;
+    double rampShare = Math.clamp(queue.getRampPercentage() - percentile, 0f, 1f);
     return (versionId.equals(queue.getRampingVersionId()) ? rampShare : 0)
         + (versionId.equals(queue.getCurrentVersionId()) ? 1 - rampShare : 0);
   }
@@ -204,10 +205,18 @@ public final class VersionRouter {
     if (queue.getRampPercentage() == 0) {
       return queue.getCurrentVersionId();
     }
-    long hash = Hashing.farmHashFingerprint64().hashString(workflowId, UTF_8).asLong();
-    int bucket = Math.floorMod(hash, 100 * BUCKETS_PER_PERCENT);
-    return bucket < queue.getRampPercentage() * BUCKETS_PER_PERCENT
+    return getBucket(workflowId) < queue.getRampPercentage() * BUCKETS_PER_PERCENT
         ? queue.getRampingVersionId()
         : queue.getCurrentVersionId();
+  }
+
+  /** Returns a number from 0 to 99. A ramp includes the workflow IDs of the lowest numbers. */
+  public static int getPercentile(String workflowId) {
+    return getBucket(workflowId) / BUCKETS_PER_PERCENT;
+  }
+
+  private static int getBucket(String workflowId) {
+    long hash = Hashing.farmHashFingerprint64().hashString(workflowId, UTF_8).asLong();
+    return Math.floorMod(hash, 100 * BUCKETS_PER_PERCENT);
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.matching;
 
+import dev.anabranch.engine.versioning.VersionRouter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -32,7 +33,7 @@ final class BacklogCounter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** A namespace that is created again shares its meters with the deleted one. */
-  private record QueueLabel(QueueKey queue, QueueMeters meters) {}
+  private record QueueLabel(QueueKey queue, int percentile, QueueMeters meters) {}
 
   private record FirstChange(QueueLabel label, boolean isRemoval) {}
 
@@ -131,7 +132,7 @@ final class BacklogCounter {
 
   private void publishChange(QueueLabel label, long increment) {
     label.meters().backlog().addAndGet(increment);
-    statistics.addRows(label.queue(), increment);
+    statistics.addRows(label.queue(), label.percentile(), increment);
   }
 
   private boolean isDeleted(QueueLabel label) {
@@ -143,6 +144,7 @@ final class BacklogCounter {
     String namespaceId = row.queue().namespaceId();
     return new QueueLabel(
         row.queue(),
+        VersionRouter.getPercentile(row.hint().getWorkflowId()),
         metrics.getMeters(namespaceId, row.hint().getNormalQueue(), row.queue().isActivityQueue()));
   }
 }

@@ -21,11 +21,14 @@ final class QueueStatistics {
 
   private record TaskCounts(LongAdder addedCount, LongAdder dispatchedCount) {}
 
+  /** The rows of a queue that every routing by whole percentages sends to the same version. */
+  private record RowGroup(String directive, int percentile) {}
+
   private final NodeClock clock;
   private final long originNanos;
 
-  /** By unversioned queue and then by version directive, so that no count depends on routing. */
-  private final Map<QueueKey, Map<String, Long>> rowCounts = new ConcurrentHashMap<>();
+  /** By unversioned queue. */
+  private final Map<QueueKey, Map<RowGroup, Long>> rowCounts = new ConcurrentHashMap<>();
 
   private final NavigableMap<Long, Map<QueueKey, TaskCounts>> countsByInterval =
       new ConcurrentSkipListMap<>();
@@ -36,13 +39,14 @@ final class QueueStatistics {
   }
 
   /** {@code source} is the queue of a {@link BacklogRow}. {@code increment} can be negative. */
-  void addRows(QueueKey source, long increment) {
+  void addRows(QueueKey source, int percentile, long increment) {
+    RowGroup group = new RowGroup(source.versionId(), percentile);
     rowCounts.compute(
         source.withVersion(VersionIds.UNVERSIONED),
         (_, previous) -> {
-          Map<String, Long> counts = previous != null ? previous : new ConcurrentSkipListMap<>();
-          counts.merge(source.versionId(), increment, Long::sum);
-          counts.remove(source.versionId(), 0L);
+          Map<RowGroup, Long> counts = previous != null ? previous : new ConcurrentHashMap<>();
+          counts.merge(group, increment, Long::sum);
+          counts.remove(group, 0L);
           return counts.isEmpty() ? null : counts;
         });
   }
@@ -57,12 +61,12 @@ final class QueueStatistics {
 
   void describeQueue(QueueKey queue, TaskRouting routing, QueueDescription.Builder description) {
     double taskCount = 0;
-    for (Map.Entry<String, Long> rows :
+    for (Map.Entry<RowGroup, Long> rows :
         rowCounts.getOrDefault(queue.withVersion(VersionIds.UNVERSIONED), Map.of()).entrySet()) {
       taskCount +=
           rows.getValue()
               * VersionRouter.getTargetShare(
-                  routing, queue.getType(), queue.name(), rows.getKey(), queue.versionId());
+                  routing, queue.getType(), queue.name(), rows.getKey().directive(), rows.getKey().percentile(), queue.versionId());
     }
     description.setWaitingTaskCount((long) Math.ceil(taskCount));
 
