@@ -102,7 +102,8 @@ public final class VersionRouter {
   }
 
   /**
-   * Returns the share of the workflow IDs of {@code percentile} for which {@link #selectTarget} returns {@code versionId}.
+   * Returns the share of the workflow IDs of {@code percentile} for which {@link #selectTarget}
+   * returns {@code versionId}.
    */
   public static double getTargetShare(
       TaskRouting routing,

@@ -1,7 +1,5 @@
 package dev.anabranch.server.config;
 
-import java.util.regex.Pattern;
-import java.io.StringReader;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
@@ -20,11 +18,13 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
@@ -67,7 +67,9 @@ final class YamlCodec {
 
   /** Text that is copied from a web page can have no-break spaces where YAML needs spaces. */
   private static String normalizeSpaces(String text) {
-    return SEPARATING_SPACES.matcher(text).replaceAll(spaces -> " ".repeat(spaces.group().length()));
+    return SEPARATING_SPACES
+        .matcher(text)
+        .replaceAll(spaces -> " ".repeat(spaces.group().length()));
   }
 
   static String formatYaml(Object value) {

@@ -1,6 +1,5 @@
 package dev.anabranch.server.matching;
 
-import dev.anabranch.engine.versioning.VersionRouter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.metrics.TaskQueueMetrics;
 import dev.anabranch.server.metrics.TaskQueueMetrics.QueueMeters;

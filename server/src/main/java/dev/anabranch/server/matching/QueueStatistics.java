@@ -66,7 +66,12 @@ final class QueueStatistics {
       taskCount +=
           rows.getValue()
               * VersionRouter.getTargetShare(
-                  routing, queue.getType(), queue.name(), rows.getKey().directive(), rows.getKey().percentile(), queue.versionId());
+                  routing,
+                  queue.getType(),
+                  queue.name(),
+                  rows.getKey().directive(),
+                  rows.getKey().percentile(),
+                  queue.versionId());
     }
     description.setWaitingTaskCount((long) Math.ceil(taskCount));
 

@@ -1,6 +1,5 @@
 package dev.anabranch.server.partition;
 
-import java.util.function.Function;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
@@ -15,6 +14,7 @@ import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.store.PartitionTable;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

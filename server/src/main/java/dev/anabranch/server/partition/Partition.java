@@ -82,10 +82,11 @@ public interface Partition {
   CompletableFuture<Void> deleteRun(WorkflowKey key, String runId);
 
   /**
-   * Replaces the state of the current run at this site, to add fields that an earlier release did not
-   * fold. No listener is called. Completes with whether the state has changed.
+   * Replaces the state of the current run at this site, to add fields that an earlier release did
+   * not fold. No listener is called. Completes with whether the state has changed.
    */
-  CompletableFuture<Boolean> amendRun(WorkflowKey key, Function<WorkflowSnapshot, RunState> amendment);
+  CompletableFuture<Boolean> amendRun(
+      WorkflowKey key, Function<WorkflowSnapshot, RunState> amendment);
 
   /**
    * Completes with the first committed snapshot that satisfies {@code condition}, the present one

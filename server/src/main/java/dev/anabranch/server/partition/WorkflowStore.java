@@ -256,11 +256,14 @@ public final class WorkflowStore implements Partition {
   }
 
   @Override
-  public CompletableFuture<Boolean> amendRun(WorkflowKey key, Function<WorkflowSnapshot, RunState> amendment) {
+  public CompletableFuture<Boolean> amendRun(
+      WorkflowKey key, Function<WorkflowSnapshot, RunState> amendment) {
     return queues.submitOperation(
         key,
         List.of(),
-        (entry, _) -> CompletableFuture.completedFuture(entry).thenApply(_ -> heads.amendRun(entry, amendment)));
+        (entry, _) ->
+            CompletableFuture.completedFuture(entry)
+                .thenApply(_ -> heads.amendRun(entry, amendment)));
   }
 
   /** Deletes the run if it satisfies {@code condition} when the deletion is decided. */

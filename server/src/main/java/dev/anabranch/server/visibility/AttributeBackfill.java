@@ -1,40 +1,41 @@
 package dev.anabranch.server.visibility;
 
-import java.util.Objects;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.task.WorkflowTaskApplier;
+import dev.anabranch.engine.versioning.VersioningApplier;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.TaskProblems;
+import dev.anabranch.protocol.state.WorkerBuilds;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.StateChange.RunChange;
+import dev.anabranch.server.partition.WorkflowLoader;
+import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
-import com.google.rpc.Code;
-import dev.anabranch.engine.task.WorkflowTaskApplier;
-import dev.anabranch.engine.versioning.VersioningApplier;
-import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.state.TaskProblems;
-import dev.anabranch.protocol.state.WorkerBuilds;
-import dev.anabranch.server.partition.BackgroundPacer;
-import dev.anabranch.server.partition.StateChange.RunChange;
-import dev.anabranch.server.partition.WorkflowLoader;
-import dev.anabranch.server.partition.WorkflowSnapshot;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /**
- * Derives the worker builds and task problems of the runs that releases before 0.4.0 stored, once per
- * partition. It reads the history of each workflow's latest run, at the pace of background work.
+ * Derives the worker builds and task problems of the runs that releases before 0.4.0 stored, once
+ * per partition. It reads the history of each workflow's latest run, at the pace of background
+ * work.
  */
 final class AttributeBackfill {
   private static final int MAX_PAGE_COST = 256;
@@ -66,7 +67,8 @@ final class AttributeBackfill {
   /** Continues at the stored cursor. */
   void start() {
     byte[] firstKey = PartitionTable.WORKFLOW_HEAD.startKey().build();
-    continueAt(session.read(reader -> Objects.requireNonNullElse(reader.get(getCursorKey()), firstKey)));
+    continueAt(
+        session.read(reader -> Objects.requireNonNullElse(reader.get(getCursorKey()), firstKey)));
   }
 
   private void continueAt(CompletableFuture<byte[]> cursor) {
@@ -93,7 +95,10 @@ final class AttributeBackfill {
                 partition
                     .getPacer()
                     .acquirePermit(page.cost)
-                    .thenCompose(_ -> Futures.collectAll(page.amendments.stream().map(this::amendRun).toList()))
+                    .thenCompose(
+                        _ ->
+                            Futures.collectAll(
+                                page.amendments.stream().map(this::amendRun).toList()))
                     .thenApply(
                         _ -> {
                           session.put(getCursorKey(), page.nextKey);
@@ -135,18 +140,26 @@ final class AttributeBackfill {
         rows.readTree().getWinningBranch().getRangesFrom(run.getFirstTransitionId()),
         transition -> {
           page.cost += BackgroundPacer.getCost(1, transition.getSerializedSize());
-          Transitions.getEvents(transition, run.getRunId()).forEach(event -> addEvent(fields, event));
+          Transitions.getEvents(transition, run.getRunId())
+              .forEach(event -> addEvent(fields, event));
           return true;
         });
     page.amendments.add(
-        new Amendment(rows.getKey(), run.getRunId(), state.getTipId(), run.getWorkerBuilds(), fields.build()));
+        new Amendment(
+            rows.getKey(),
+            run.getRunId(),
+            state.getTipId(),
+            run.getWorkerBuilds(),
+            fields.build()));
   }
 
   private static void addEvent(RunState.Builder fields, HistoryEvent event) {
     if (event.hasWorkflowTaskCompletedEventAttributes()) {
       fields.setWorkerBuilds(
-          VersioningApplier.addWorkerBuild(fields.getWorkerBuilds(), event.getWorkflowTaskCompletedEventAttributes()));
-    } else if (event.hasWorkflowTaskFailedEventAttributes() || event.hasWorkflowTaskTimedOutEventAttributes()) {
+          VersioningApplier.addWorkerBuild(
+              fields.getWorkerBuilds(), event.getWorkflowTaskCompletedEventAttributes()));
+    } else if (event.hasWorkflowTaskFailedEventAttributes()
+        || event.hasWorkflowTaskTimedOutEventAttributes()) {
       WorkflowTaskApplier.applyFailed(fields, event);
     }
   }
@@ -181,7 +194,8 @@ final class AttributeBackfill {
   }
 
   private static ApiException createConflictError(WorkflowKey key) {
-    return new ApiException(Code.UNAVAILABLE, "Workflow " + key + " has changed or is being rebuilt.");
+    return new ApiException(
+        Code.UNAVAILABLE, "Workflow " + key + " has changed or is being rebuilt.");
   }
 
   private static byte[] getCursorKey() {

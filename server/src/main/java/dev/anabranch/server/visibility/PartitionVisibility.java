@@ -1,6 +1,5 @@
 package dev.anabranch.server.visibility;
 
-import dev.anabranch.server.store.WorkflowKey;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -24,6 +23,7 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.partition.WriteLease;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,8 +197,11 @@ final class PartitionVisibility implements GroupLeader {
     }
     String namespaceId = key.namespaceId();
     IndexWriter.replaceRows(writer, namespaceId, before, after);
-    if (before == null || after == null || before.getStatus() != after.getStatus()
-        || !IndexLayout.forRun(namespaceId, before).equals(IndexLayout.forRun(namespaceId, after))) {
+    if (before == null
+        || after == null
+        || before.getStatus() != after.getStatus()
+        || !IndexLayout.forRun(namespaceId, before)
+            .equals(IndexLayout.forRun(namespaceId, after))) {
       updateCount(writer, namespaceId, before, -1);
       updateCount(writer, namespaceId, after, 1);
     }

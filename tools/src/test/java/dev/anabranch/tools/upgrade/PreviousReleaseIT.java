@@ -1,6 +1,5 @@
 package dev.anabranch.tools.upgrade;
 
-import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,6 +21,7 @@ import dev.anabranch.tools.cluster.Ports;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import java.io.IOException;
@@ -183,10 +183,13 @@ class PreviousReleaseIT {
     var request =
         CountWorkflowExecutionsRequest.newBuilder()
             .setNamespace(client.getNamespace())
-            .setQuery("BuildIds = 'unversioned' AND WorkflowId IN ('pending-timer', 'running-activity', 'parent')")
+            .setQuery(
+                "BuildIds = 'unversioned' AND WorkflowId IN ('pending-timer', 'running-activity', 'parent')")
             .build();
     Polling.waitUntil(
-        "the backfill of BuildIds", TIMEOUT, () -> client.getWorkflowService().countWorkflowExecutions(request).getCount() == 3);
+        "the backfill of BuildIds",
+        TIMEOUT,
+        () -> client.getWorkflowService().countWorkflowExecutions(request).getCount() == 3);
   }
 
   /** A newer release can add fields to a response, but must not change or drop any. */

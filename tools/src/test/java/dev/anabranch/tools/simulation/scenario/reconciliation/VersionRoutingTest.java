@@ -308,9 +308,17 @@ class VersionRoutingTest extends VersioningFixture {
   }
 
   private long readBacklogCount(String buildId) {
-    var request = DescribeWorkerDeploymentVersionRequest.newBuilder().setNamespace(Scenario.NAMESPACE)
-        .setDeploymentVersion(VersionIds.toVersion(REQUESTS.getVersionId(buildId))).setReportTaskQueueStats(true);
-    return east.getClient().call(WorkflowServiceGrpc.getDescribeWorkerDeploymentVersionMethod(), request.build())
-        .getVersionTaskQueuesList().stream().mapToLong(queue -> queue.getStats().getApproximateBacklogCount()).sum();
+    var request =
+        DescribeWorkerDeploymentVersionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setDeploymentVersion(VersionIds.toVersion(REQUESTS.getVersionId(buildId)))
+            .setReportTaskQueueStats(true);
+    return east
+        .getClient()
+        .call(WorkflowServiceGrpc.getDescribeWorkerDeploymentVersionMethod(), request.build())
+        .getVersionTaskQueuesList()
+        .stream()
+        .mapToLong(queue -> queue.getStats().getApproximateBacklogCount())
+        .sum();
   }
 }
