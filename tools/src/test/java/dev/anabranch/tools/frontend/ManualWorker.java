@@ -10,7 +10,10 @@ import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.common.v1.Priority;
 import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.DescribeTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
@@ -125,6 +128,17 @@ final class ManualWorker {
             .setNamespace(Scenario.NAMESPACE)
             .setIdentity(identity)
             .setTaskToken(taskToken)
+            .build());
+  }
+
+  DescribeTaskQueueResponse describeActivityQueue() {
+    return client.call(
+        WorkflowServiceGrpc.getDescribeTaskQueueMethod(),
+        DescribeTaskQueueRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(RequestFactory.TASK_QUEUE)
+            .setTaskQueueType(TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY)
+            .setReportStats(true)
             .build());
   }
 }

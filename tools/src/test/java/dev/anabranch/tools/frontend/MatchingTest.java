@@ -16,10 +16,8 @@ import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.TaskQueueKind;
-import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
-import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.ListTaskQueuePartitionsRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
@@ -336,16 +334,7 @@ class MatchingTest {
       new ManualWorker(scenario, "east", "worker-" + index).pollActivity();
     }
 
-    var description =
-        east.getClient()
-            .call(
-                WorkflowServiceGrpc.getDescribeTaskQueueMethod(),
-                DescribeTaskQueueRequest.newBuilder()
-                    .setNamespace(Scenario.NAMESPACE)
-                    .setTaskQueue(RequestFactory.TASK_QUEUE)
-                    .setTaskQueueType(TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY)
-                    .setReportStats(true)
-                    .build());
+    var description = worker.describeActivityQueue();
 
     assertThat(description.getPollersCount()).isEqualTo(5);
     assertThat(description.getStats().getApproximateBacklogCount()).isEqualTo(7);

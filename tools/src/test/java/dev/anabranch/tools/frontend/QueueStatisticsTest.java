@@ -2,15 +2,11 @@ package dev.anabranch.tools.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
-import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.taskqueue.v1.TaskQueueStats;
-import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,10 +16,10 @@ final class QueueStatisticsTest {
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withPartitionCount(4));
   private final SimulatedSite east = scenario.getSite("east");
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
 
   @Test
   void wholeBacklogIsCountedAlsoAfterARestart() {
-    ManualWorker worker = new ManualWorker(scenario, "east", "worker");
     worker.scheduleActivities(
         "shipment",
         IntStream.range(0, 500)
@@ -63,15 +59,6 @@ final class QueueStatisticsTest {
   }
 
   private TaskQueueStats readActivityStats() {
-    return east.getClient()
-        .call(
-            WorkflowServiceGrpc.getDescribeTaskQueueMethod(),
-            DescribeTaskQueueRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setTaskQueue(RequestFactory.TASK_QUEUE)
-                .setTaskQueueType(TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY)
-                .setReportStats(true)
-                .build())
-        .getStats();
+    return worker.describeActivityQueue().getStats();
   }
 }

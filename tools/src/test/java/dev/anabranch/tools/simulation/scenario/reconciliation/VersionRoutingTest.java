@@ -191,14 +191,14 @@ class VersionRoutingTest extends VersioningFixture {
       east.getClient().startWorkflow("ramped-" + index);
     }
 
-    assertThat(readBacklogCount("2")).isEqualTo(workflowCount);
-    assertThat(readBacklogCount("1")).isZero();
+    assertThat(countQueuedTasks("2")).isEqualTo(workflowCount);
+    assertThat(countQueuedTasks("1")).isZero();
     setRampingVersion("2", 50);
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(countClosedRuns()).isBetween(170L, 230L);
 
-    assertThat(readBacklogCount("2")).isEqualTo(workflowCount - countClosedRuns());
-    assertThat(readBacklogCount("1")).isZero();
+    assertThat(countQueuedTasks("2")).isEqualTo(workflowCount - countClosedRuns());
+    assertThat(countQueuedTasks("1")).isZero();
     setRampingVersion("", 0);
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(countClosedRuns()).isEqualTo(workflowCount);
@@ -305,20 +305,5 @@ class VersionRoutingTest extends VersioningFixture {
 
   private long countClosedRuns() {
     return east.getClient().listRuns().stream().filter(WorkflowExecutionInfo::hasCloseTime).count();
-  }
-
-  private long readBacklogCount(String buildId) {
-    var request =
-        DescribeWorkerDeploymentVersionRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setDeploymentVersion(VersionIds.toVersion(REQUESTS.getVersionId(buildId)))
-            .setReportTaskQueueStats(true);
-    return east
-        .getClient()
-        .call(WorkflowServiceGrpc.getDescribeWorkerDeploymentVersionMethod(), request.build())
-        .getVersionTaskQueuesList()
-        .stream()
-        .mapToLong(queue -> queue.getStats().getApproximateBacklogCount())
-        .sum();
   }
 }
