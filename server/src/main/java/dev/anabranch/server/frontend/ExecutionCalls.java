@@ -181,7 +181,7 @@ final class ExecutionCalls {
         .readRun(WorkflowMethods.GET_HISTORY, key, runId, request, context)
         .exceptionallyCompose(
             failure ->
-                request.getWaitNewEvent() && ReplicaReader.isNotReplicated(failure)
+                request.getWaitNewEvent() && reader.isNotReplicated(failure)
                     ? CompletableFuture.completedFuture(
                         createEmptyPage(request.getNextPageToken(), runId))
                     : CompletableFuture.failedFuture(failure));

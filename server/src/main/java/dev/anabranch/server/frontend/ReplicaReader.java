@@ -39,7 +39,7 @@ final class ReplicaReader {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private static final int MAX_RETRY_COUNT = 200;
-  private static final ApiException NOT_REPLICATED_ERROR =
+  private final ApiException notReplicatedError =
       new ApiException(Code.UNAVAILABLE, "The run has not replicated from the active site yet.");
 
   private final WorkflowRouter router;
@@ -170,7 +170,7 @@ final class ReplicaReader {
               if (retryCount == 0
                   || context.isCancelled()
                   || context.getReplyTime().compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
-                throw NOT_REPLICATED_ERROR;
+                throw notReplicatedError;
               }
               return Futures.awaitDelay(loop, RETRY_DELAY)
                   .thenCompose(_ -> readAfterArrival(read, context, retryCount - 1));
@@ -178,8 +178,8 @@ final class ReplicaReader {
   }
 
   /** Returns whether {@code failure} ended the wait for a run that the active site has. */
-  static boolean isNotReplicated(Throwable failure) {
-    return ApiException.fromFailure(failure).equals(NOT_REPLICATED_ERROR);
+  boolean isNotReplicated(Throwable failure) {
+    return ApiException.fromFailure(failure).equals(notReplicatedError);
   }
 
   private static boolean isNotFound(Throwable failure) {
