@@ -121,13 +121,13 @@ final class WinningBranchDispatchInvariant implements Invariant {
     StoredTransition start = tree.findTransition(token.getStartTransitionId());
     verify(
         start == null
-            || repeatsStoredResult(call, start, token, request)
             || relays.listAnsweringSites(call).stream()
                 .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
                 .anyMatch(
                     tip ->
                         findResult(tip, start, token, request).isPresent()
-                            || hasSalvagedResult(tip, start, token, request)),
+                            || hasSalvagedResult(tip, start, token, request))
+            || repeatsStoredResult(call, start, token, request),
         "%s accepted a result that does not end the attempt of %s",
         call.site(),
         start);
