@@ -3,11 +3,8 @@ package dev.anabranch.cli.admin;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -48,8 +45,7 @@ final class DeclareLostCommand implements Callable<Integer> {
   @Option(names = "--reason", paramLabel = "TEXT", description = "Kept in the failover records.")
   private String reason = "";
 
-  @Option(names = "--yes", description = "Do not ask for confirmation.")
-  private boolean isConfirmed;
+  @Mixin private ConfirmationPrompt confirmation;
 
   @Mixin private AdminOptions admin;
   @Spec private CommandSpec spec;
@@ -64,15 +60,8 @@ final class DeclareLostCommand implements Callable<Integer> {
         ListNamespacesResponse.newBuilder().addAllNamespaces(preview.getNamespacesList()).build(),
         prompt);
     prompt.println(RISKS);
-    if (!isConfirmed) {
-      prompt.print("Type '" + site + "' to continue: ");
-      prompt.flush();
-      String answer =
-          new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
-      if (!site.equals(answer)) {
-        prompt.println("Not confirmed. Nothing has changed.");
-        return ExitCode.SOFTWARE;
-      }
+    if (!confirmation.requestConfirmation(prompt, site)) {
+      return ExitCode.SOFTWARE;
     }
     admin.printResult(
         sendRequest(true),

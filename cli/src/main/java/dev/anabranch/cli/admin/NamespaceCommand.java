@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
       NamespaceCommand.FailoverCommand.class,
       NamespaceCommand.RetireSiteCommand.class,
       DeclareLostCommand.class,
+      DropRowsCommand.class,
     })
 public final class NamespaceCommand {
   private NamespaceCommand() {}
@@ -193,7 +194,7 @@ public final class NamespaceCommand {
       name = "retire-site",
       description = {
         "Remove a site that is lost for good from all namespaces.",
-        "What only that site stored is lost. It rejoins when it starts with empty disks."
+        "What only that site stored is lost. It rejoins after 'site init' on empty disks."
       })
   static final class RetireSiteCommand implements Runnable {
     @Parameters(paramLabel = "SITE", description = "The lost site.")

@@ -22,6 +22,8 @@ import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Prints the results of the {@code namespace} commands as text. */
@@ -43,7 +45,21 @@ final class NamespacePrinter {
         output,
         "Leaving sites",
         String.join(", ", namespace.getSiteChange().getLeavingSitesList()));
-    printField(output, "Retired sites", String.join(", ", namespace.getRetiredSitesList()));
+
+    List<String> retiredSites = new ArrayList<>(namespace.getRetiredSitesList());
+    retiredSites.removeAll(namespace.getExcludedSitesList());
+    printField(output, "Retired sites", String.join(", ", retiredSites));
+    if (namespace.getExcludedSitesCount() > 0) {
+      printField(
+          output,
+          "Excluded sites",
+          String.join(", ", namespace.getExcludedSitesList())
+              + " (rows of another epoch; see 'anabranch namespace drop-rows')");
+    }
+    if (namespace.hasEpoch()) {
+      printField(
+          output, "Epoch", "since " + Instant.ofEpochMilli(namespace.getEpoch().getNumber()));
+    }
     printField(output, "Retention", RetentionPrinter.describeRetention(settings));
     if (namespace.getReplicated()) {
       printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");

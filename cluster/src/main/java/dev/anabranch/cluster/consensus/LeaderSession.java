@@ -36,6 +36,9 @@ public interface LeaderSession extends KeyValueWriter {
 
   boolean isOpen();
 
+  /** Closes this session. The node opens the next one if it still leads the group. */
+  void reopen();
+
   /** Runs {@code task} once, just before the next proposal is sealed. Its writes join that one. */
   void beforeProposal(Runnable task);
 

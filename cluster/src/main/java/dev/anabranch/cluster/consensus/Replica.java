@@ -324,7 +324,7 @@ final class Replica {
     log.raiseVoteFloor(getAppliedEntry());
     HardState.Builder dropped = log.getHardState().toBuilder().setDropped(true);
     if (!keepsVoteFloor) {
-      dropped.clearVoteFloor();
+      dropped.clearVoteFloor().clearAdmissionFloor();
     }
     return new RecoveredReplica(group, dropped.build(), new EntryIndex(), rows.getApplied(), false);
   }

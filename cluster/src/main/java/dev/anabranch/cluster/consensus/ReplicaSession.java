@@ -68,6 +68,14 @@ final class ReplicaSession implements LeaderSession {
   }
 
   @Override
+  public void reopen() {
+    if (isOpen()) {
+      replica.getSessions().closeSession();
+      replica.requestCycle();
+    }
+  }
+
+  @Override
   public boolean isOpen() {
     return isOpen;
   }

@@ -187,7 +187,7 @@ final class SessionController {
         && replicatedLog.canPropose();
   }
 
-  private void closeSession() {
+  void closeSession() {
     barrierIndex = 0;
     ReplicaSession closedSession = session;
     session = null;

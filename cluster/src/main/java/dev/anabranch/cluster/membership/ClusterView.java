@@ -119,11 +119,6 @@ final class ClusterView implements Topology {
   }
 
   @Override
-  public long getBackupMillis() {
-    return state.getRestore().getCreateMillis();
-  }
-
-  @Override
   public List<NodeId> getGlobalVoters() {
     ReplicaStatus status = replicaStatuses.get(GroupId.GLOBAL_METADATA);
     List<NodeId> voters =

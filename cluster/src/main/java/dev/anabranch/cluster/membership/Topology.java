@@ -39,9 +39,6 @@ public interface Topology {
    */
   List<NodeId> getReportingNodes();
 
-  /** Returns when the backup that the site was founded from was created, or zero. */
-  long getBackupMillis();
-
   /** Returns the voters of the global metadata group: up to three per site. */
   List<NodeId> getGlobalVoters();
 }

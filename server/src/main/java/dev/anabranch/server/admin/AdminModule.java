@@ -28,6 +28,7 @@ public final class AdminModule {
   private final FailoverClient failoverClient;
   private final NamespaceOperations operations;
   private final NamespaceReporter reporter;
+  private final RowDropper rowDropper;
   private final ReconciliationCalls reconciliationCalls;
 
   public AdminModule(
@@ -43,6 +44,9 @@ public final class AdminModule {
             failover.getDirectoryClient(),
             runtime.getRandom(),
             topology.getLocalNode().site());
+    rowDropper =
+        new RowDropper(
+            runtime.getControlLoop(), topology, operations, new ReplicationControl(router));
     ReconciliationControl reconciliation = new ReconciliationControl(router, topology);
     reporter =
         new NamespaceReporter(
@@ -68,6 +72,7 @@ public final class AdminModule {
 
   private void registerNamespaceAdministration(ApiDispatcher api) {
     api.register(AdminServiceGrpc.getCreateNamespaceMethod(), operations::createNamespace);
+    api.register(AdminServiceGrpc.getDropNamespaceRowsMethod(), rowDropper::dropRows);
     api.register(
         AdminServiceGrpc.getUpdateNamespaceMethod(),
         (request, context) ->

@@ -147,7 +147,7 @@ final class NamespaceOperations {
         .thenApply(snapshot -> snapshot.getSite(site));
   }
 
-  private CompletableFuture<NamespaceRecord> changeNamespace(
+  CompletableFuture<NamespaceRecord> changeNamespace(
       String namespaceId, DirectoryCommand.Builder command, CallContext context) {
     return client
         .executeCommand(command, context::getReplyTime)

@@ -16,6 +16,8 @@ import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -184,6 +186,33 @@ public final class BackupFiles {
       byte[] encoded = Zstd.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
       return new StoredChunk(StateChunk.parseFrom(encoded), framePosition + frame.length);
     }
+  }
+
+  /** Returns the position of the first chunk that can have a row at or after {@code key}. */
+  long findChunkPosition(SnapshotId id, byte[] key) throws IOException {
+    String path = getPath(id);
+    List<Long> positions = new ArrayList<>();
+    try (DiskFile file = openExistingFile(path)) {
+      long position = 0;
+      do {
+        positions.add(position);
+        int frameLength =
+            ByteBuffer.wrap(readBytes(file, path, position, CHUNK_HEADER_BYTES)).getInt();
+        position += CHUNK_HEADER_BYTES + Integer.toUnsignedLong(frameLength);
+      } while (position < file.getSize());
+    }
+    int lowIndex = 0;
+    int highIndex = positions.size() - 1;
+    while (lowIndex < highIndex) {
+      int index = (lowIndex + highIndex) / 2;
+      byte[] nextKey = readChunk(id, positions.get(index)).chunk().getNextKey().toByteArray();
+      if (Arrays.compareUnsigned(nextKey, key) > 0) {
+        highIndex = index;
+      } else {
+        lowIndex = index + 1;
+      }
+    }
+    return positions.get(lowIndex);
   }
 
   /** Reads every chunk of the group, and returns the size of its file. */

@@ -8,10 +8,7 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.WriteBatch;
-import dev.anabranch.cluster.storage.KeyValueWriter;
-import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.backup.BackupManifest;
-import dev.anabranch.protocol.backup.SnapshotId;
 import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.protocol.membership.RestoreInfo;
@@ -24,11 +21,9 @@ import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -41,11 +36,11 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RestoreSource implements InitialState {
   private final BackupFiles files;
   private final RestoreInfo info;
-  private final DirectorySnapshot directory;
+  private final DirectoryDelta directory;
   private final Map<GroupId, SnapshotInfo> snapshots = new TreeMap<>();
   private final Map<GroupId, Long> readPositions = new ConcurrentHashMap<>();
 
-  private RestoreSource(BackupFiles files, RestoreInfo info, DirectorySnapshot directory) {
+  private RestoreSource(BackupFiles files, RestoreInfo info, DirectoryDelta directory) {
     this.files = files;
     this.info = info;
     this.directory = directory;
@@ -75,32 +70,32 @@ public final class RestoreSource implements InitialState {
       throw new IOException(
           "the backup's site had declared the other sites lost, so restoring it needs --all-sites-lost");
     }
-    RestoreInfo.Builder info =
-        RestoreInfo.newBuilder()
-            .setBackupId(manifest.getBackupId())
-            .setCreateMillis(Timestamps.toMillis(manifest.getCreateTime()));
-    DirectorySnapshot directory =
-        readDirectory(files, manifest.getSnapshotsList().getLast().getId());
-    checkSites(directory, config.getSiteNames());
+    RestoreInfo.Builder info = RestoreInfo.newBuilder().setBackupId(manifest.getBackupId());
+    DirectoryDelta directory = BackupContents.readContents(files, manifest);
+    checkSites(DirectorySnapshot.EMPTY.applyDelta(directory), config.getSiteNames());
     if (areAllSitesLost || config.sites().size() == 1) {
       info.getDirectoryBuilder()
           .setRevision(directory.getRevision())
-          .setCreateMillis(info.getCreateMillis());
+          .setCreateMillis(Timestamps.toMillis(manifest.getCreateTime()));
     }
-    var source = new RestoreSource(files, info.build(), directory);
+    var source =
+        new RestoreSource(
+            files,
+            info.build(),
+            restoresOnlyDirectory
+                ? directory.toBuilder().clearBackupPositions().build()
+                : directory);
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
-      if (snapshot.getId().hasPartition() || info.hasDirectory()) {
+      if (snapshot.getId().hasPartition() ? !restoresOnlyDirectory : info.hasDirectory()) {
         source.snapshots.put(BackupFiles.getGroup(snapshot.getId()), snapshot);
       }
     }
-    if (restoresOnlyDirectory) {
-      source.snapshots.keySet().retainAll(Set.of(GroupId.GLOBAL_METADATA));
-    }
+
     return source;
   }
 
   /** Returns the backup's namespaces, also if they are not restored. */
-  public DirectorySnapshot getDirectory() {
+  public DirectoryDelta getDirectory() {
     return directory;
   }
 
@@ -152,19 +147,6 @@ public final class RestoreSource implements InitialState {
     }
   }
 
-  private static DirectorySnapshot readDirectory(BackupFiles files, SnapshotId id)
-      throws IOException {
-    var collector = new DirectoryCollector();
-    long position = 0;
-    BackupFiles.StoredChunk stored;
-    do {
-      stored = files.readChunk(id, position);
-      WriteBatch.replayWrites(stored.chunk().getWrites(), collector);
-      position = stored.endPosition();
-    } while (!stored.chunk().getLast());
-    return DirectorySnapshot.EMPTY.applyDelta(collector.directory.build());
-  }
-
   private StateChunk markRestored(GroupId group, StateChunk lastChunk) {
     if (!group.equals(GroupId.GLOBAL_METADATA)) {
       return lastChunk;
@@ -185,25 +167,5 @@ public final class RestoreSource implements InitialState {
           "the backup has %s %s, but the configuration has %s"
               .formatted(key, backupValue, configValue));
     }
-  }
-
-  /** Finds the directory among the rows of the global group. A chunk has only puts. */
-  private static final class DirectoryCollector implements KeyValueWriter {
-    private final DirectoryDelta.Builder directory = DirectoryDelta.newBuilder();
-
-    @Override
-    public void put(byte[] key, byte[] value) {
-      if (Arrays.equals(key, MetadataTable.DIRECTORY_HEADER.startKey().build())) {
-        directory.mergeFrom(StoredRows.parseRow(DirectoryDelta.parser(), value));
-      } else if (key[0] == MetadataTable.NAMESPACE.startKey().build()[0]) {
-        directory.addNamespaces(StoredRows.parseRow(NamespaceRecord.parser(), value));
-      }
-    }
-
-    @Override
-    public void delete(byte[] key) {}
-
-    @Override
-    public void deleteRange(byte[] startKey, byte[] endKey) {}
   }
 }

@@ -4,7 +4,6 @@ import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.storage.ValueFile;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
-import dev.anabranch.server.namespace.DirectorySnapshot;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -20,21 +19,21 @@ public final class BackupDirectoryFile {
   private static final int FORMAT_VERSION = 1;
 
   private final Disk disk;
-  private final DirectorySnapshot directory;
+  private final DirectoryDelta directory;
   private boolean exists;
 
-  private BackupDirectoryFile(Disk disk, DirectorySnapshot directory) {
+  private BackupDirectoryFile(Disk disk, DirectoryDelta directory) {
     this.disk = disk;
     this.directory = directory;
     this.exists = directory.getRevision() > 0;
   }
 
   /** Blocks to store {@code backupDirectory}, or to read the stored one if it is empty. */
-  public static BackupDirectoryFile openFile(Disk disk, DirectorySnapshot backupDirectory)
+  public static BackupDirectoryFile openFile(Disk disk, DirectoryDelta backupDirectory)
       throws IOException {
     ValueFile file = new ValueFile(disk, PATH, FORMAT_VERSION);
     if (backupDirectory.getRevision() > 0) {
-      file.writeValue(backupDirectory.createDelta(0).toByteArray());
+      file.writeValue(backupDirectory.toByteArray());
       return new BackupDirectoryFile(disk, backupDirectory);
     }
     byte[] value;
@@ -47,12 +46,10 @@ public final class BackupDirectoryFile {
     }
     return new BackupDirectoryFile(
         disk,
-        value == null
-            ? DirectorySnapshot.EMPTY
-            : DirectorySnapshot.EMPTY.applyDelta(DirectoryDelta.parseFrom(value)));
+        value == null ? DirectoryDelta.getDefaultInstance() : DirectoryDelta.parseFrom(value));
   }
 
-  DirectorySnapshot getDirectory() {
+  DirectoryDelta getDirectory() {
     return directory;
   }
 

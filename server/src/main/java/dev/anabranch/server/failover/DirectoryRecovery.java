@@ -2,22 +2,19 @@ package dev.anabranch.server.failover;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.Empty;
-import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
-import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
-import dev.anabranch.server.namespace.NamespaceSites;
+import dev.anabranch.server.namespace.NamespaceEpochs.SiteBackup;
 import dev.anabranch.server.namespace.RetentionPeriods;
 import java.time.Duration;
 import java.util.Arrays;
@@ -45,8 +42,7 @@ import org.slf4j.LoggerFactory;
  *   <li>After a restore of all sites no copy exists. The group skips as many revisions and
  *       failovers as the wall clock has milliseconds, because nothing else distinguishes two
  *       restores of one backup. It does the same if most voters are at sites with new disks.
- *   <li>The backup of a namespace's site can predate its join, so the sites that it has recently
- *       moved away from hand over theirs.
+ *   <li>A restore of all sites also takes one backup for each namespace: {@link BackupSelection}.
  * </ul>
  */
 record DirectoryRecovery(FailoverContext context, LeaderSession session, DirectoryStore store) {
@@ -58,9 +54,6 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
 
   /** After this many reads, a silent site counts as one with new disks. */
   private static final int MAX_READ_ATTEMPTS = 4;
-
-  /** Twice the time that the manual allows between the backups of one restore. */
-  private static final Duration MAX_BACKUP_SPREAD = Duration.ofDays(2);
 
   /** Completes on the session's loop with the store, whose changes have committed. */
   static CompletableFuture<DirectoryStore> loadStore(
@@ -94,10 +87,11 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
   }
 
   private void stageRecovery(
-      StoredState stored, Map<String, DirectoryDelta> copies, List<DirectoryDelta> backups) {
+      StoredState stored, Map<String, DirectoryDelta> copies, List<SiteBackup> backups) {
     copies.values().forEach(this::adoptCopy);
     adoptCopy(context.cache().getSnapshot().createDelta(store.getStaged().getRevision()));
     backups.stream()
+        .map(SiteBackup::contents)
         .filter(this::hasKnownNamespaces)
         .max(Comparator.comparingLong(DirectoryDelta::getRevision))
         .ifPresent(this::adoptBackup);
@@ -107,31 +101,21 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
           Longs.toByteArray(session.getRestartId()));
     }
     if (stored.isRestored()) {
-      skipLostHistory(stored.backupMillis().orElseThrow());
+      DirectoryChange change = skipLostHistory(stored.backupMillis().orElseThrow());
+      new BackupSelection(context, session.getLoop()).beginEpochs(change, backups);
+      store.stageDelta(change.buildDelta());
       session.delete(MetadataTable.RESTORED.startKey().build());
-    } else if (backups.stream().anyMatch(backup -> backup.getRevision() > 0)
+    } else if (!backups.isEmpty()
         || (context.isMultiSite() && stored.hasRestarted() && mayHaveLostRevisions(copies))) {
-      // The lost sites can have used later versions. No former site has to hand anything over.
-      skipLostHistory(/* backupMillis= */ Long.MAX_VALUE);
+      // The lost sites can have used later versions.
+      store.stageDelta(skipLostHistory(/* backupMillis= */ Long.MAX_VALUE).buildDelta());
     }
   }
 
-  /**
-   * Asks the voters, which have just elected this leader. A restored site can still lack its own.
-   */
-  private CompletableFuture<List<DirectoryDelta>> readBackups(StoredState stored) {
-    List<NodeId> voters =
-        context.isMultiSite() && stored.hasRestarted() && !stored.isRestored()
-            ? context.topology().getGlobalVoters()
-            : List.of();
-    return Futures.collectAll(voters.stream().map(this::readBackup).toList());
-  }
-
-  private CompletableFuture<DirectoryDelta> readBackup(NodeId voter) {
-    return context
-        .transport()
-        .call(voter, DirectoryClient.READ_BACKUP, Empty.getDefaultInstance(), READ_TIMEOUT)
-        .exceptionally(_ -> DirectoryDelta.getDefaultInstance());
+  private CompletableFuture<List<SiteBackup>> readBackups(StoredState stored) {
+    return context.isMultiSite() && (stored.hasRestarted() || stored.isRestored())
+        ? new BackupSelection(context, session.getLoop()).readBackups(stored.isRestored())
+        : CompletableFuture.completedFuture(List.of());
   }
 
   /** A record is never removed, so a backup that lacks one is older or of another deployment. */
@@ -257,18 +241,13 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
     store.stageDelta(change.buildDelta());
   }
 
-  private void skipLostHistory(long backupMillis) {
+  private DirectoryChange skipLostHistory(long backupMillis) {
     long nowMillis = context.runtime().getClock().getWallClockMillis();
     DirectoryChange change = new DirectoryChange(store.getStaged(), nowMillis);
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       long version = Math.max(namespace.getFailoverVersion(), namespace.getFailoverVersionFloor());
       change.putNamespace(
-          NamespaceSites.repeatRemoval(
-                  namespace,
-                  listRecentFormerSites(namespace, backupMillis),
-                  context.topology().getSites(),
-                  change.getRevision())
-              .toBuilder()
+          namespace.toBuilder()
               .setSettings(
                   RetentionPeriods.resumeGracePeriod(
                       namespace.getSettings(), backupMillis, nowMillis))
@@ -276,22 +255,7 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
                   FailoverVersions.getDeclaredVersion(
                       version, FailoverVersions.getSiteIndex(version), nowMillis)));
     }
-    store.stageDelta(change.buildDelta());
-  }
-
-  private List<String> listRecentFormerSites(NamespaceRecord namespace, long backupMillis) {
-    return namespace.getFailoversList().stream()
-        .filter(
-            failover ->
-                Timestamps.toMillis(failover.getEndTime())
-                    > backupMillis - MAX_BACKUP_SPREAD.toMillis())
-        .map(FailoverRecord::getSourceSite)
-        .filter(
-            site ->
-                !NamespaceSites.isMember(namespace, site)
-                    && !store.getStaged().getSite(site).getRetired())
-        .distinct()
-        .toList();
+    return change;
   }
 
   /**

@@ -16,7 +16,6 @@ record FailoverContext(
     Topology topology,
     DirectoryCache cache,
     DirectoryClient directoryClient,
-    Duration tombstoneRetention,
     Duration retentionGracePeriod,
     int maxFormatVersion) {
 

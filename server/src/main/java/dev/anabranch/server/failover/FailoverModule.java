@@ -7,10 +7,10 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.lease.VoterChange;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.server.config.NodeConfig.InitialNamespace;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
-import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.TimeGauge;
@@ -34,7 +34,6 @@ public final class FailoverModule {
       Topology topology,
       List<InitialNamespace> initialNamespaces,
       BackupDirectoryFile backupFile,
-      Duration tombstoneRetention,
       Duration retentionGracePeriod,
       int maxFormatVersion) {
     this.backupFile = backupFile;
@@ -50,7 +49,6 @@ public final class FailoverModule {
             topology,
             cache,
             directoryClient,
-            tombstoneRetention,
             retentionGracePeriod,
             maxFormatVersion);
     authority = new LeaseAuthority(runtime, cache, localSite);
@@ -62,8 +60,9 @@ public final class FailoverModule {
         DirectoryClient.READ_BACKUP,
         (_, _) ->
             CompletableFuture.completedFuture(
-                (authority.isSiteRegistered() ? DirectorySnapshot.EMPTY : backupFile.getDirectory())
-                    .createDelta(0)));
+                authority.isSiteRegistered()
+                    ? DirectoryDelta.getDefaultInstance()
+                    : backupFile.getDirectory()));
     LeaseVoter voter = new LeaseVoter(runtime, topology, cache, directoryClient);
     transport.register(
         LeaseProtocol.GRANT,

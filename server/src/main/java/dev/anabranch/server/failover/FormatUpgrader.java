@@ -8,7 +8,10 @@ import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.transport.FormatRange;
+import dev.anabranch.server.namespace.DirectoryChange;
+import dev.anabranch.server.namespace.NamespaceEpochs;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +78,7 @@ final class FormatUpgrader {
         listRequiredNodes().stream().filter(node -> !upgradedNodes.contains(node)).toList();
     if (pendingNodes.isEmpty()) {
       LOGGER.info("Raising the deployment's format version to {}", FormatVersions.CURRENT);
-      writer.stageChange(change -> change.raiseFormatVersion(FormatVersions.CURRENT));
+      writer.stageChange(this::raiseFormatVersion);
     } else if (!pendingNodes.equals(loggedPendingNodes)) {
       loggedPendingNodes = pendingNodes;
       LOGGER.info(
@@ -85,6 +88,19 @@ final class FormatUpgrader {
           pendingNodes);
     }
     pollNodes();
+  }
+
+  /** Earlier releases began no epoch when all sites of a namespace had lost their disks. */
+  private void raiseFormatVersion(DirectoryChange change) {
+    change.raiseFormatVersion(FormatVersions.CURRENT);
+    for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
+      if (!namespace.hasEpoch()
+          && NamespaceEpochs.listSourceSites(namespace).stream()
+              .allMatch(site -> change.getSite(site).getReplacementRevision() > 0)) {
+        NamespaceEpochs.beginEpoch(
+            change, namespace.getId(), context.runtime().getClock().getWallClockMillis());
+      }
+    }
   }
 
   private List<NodeId> listRequiredNodes() {

@@ -31,6 +31,7 @@ final class GlobalMetadataLeader implements GroupLeader {
   private final DirectoryWriter writer;
   private final NamespaceEditor namespaceEditor;
   private final SiteEditor siteEditor;
+  private final EpochEditor epochEditor;
   private final FailoverRequests failoverRequests;
   private final SettingsEnforcer settingsEnforcer;
 
@@ -47,6 +48,7 @@ final class GlobalMetadataLeader implements GroupLeader {
     settingsEnforcer =
         new SettingsEnforcer(context.runtime().getControlLoop(), session, monitor, probe);
     siteEditor = new SiteEditor(context.runtime().getClock(), sites, failoverEditor, monitor);
+    epochEditor = new EpochEditor(context.runtime().getClock(), siteEditor, failoverEditor);
     failoverRequests =
         new FailoverRequests(
             context.runtime().getControlLoop(), writer, monitor, failoverEditor, probe);
@@ -159,6 +161,12 @@ final class GlobalMetadataLeader implements GroupLeader {
       case RECORD_VOTERS ->
           stageChange(
               change -> MetadataVoterRecords.recordVoters(change, command.getRecordVoters()));
+      case BEGIN_EPOCH ->
+          stageChange(change -> epochEditor.beginEpoch(change, command.getBeginEpoch()));
+      case EXCLUDE_SITE ->
+          stageChange(change -> epochEditor.excludeSite(change, command.getExcludeSite()));
+      case READMIT_SITE ->
+          stageChange(change -> epochEditor.readmitSite(change, command.getReadmitSite()));
       case RENEW_VERSIONS ->
           stageChange(change -> siteEditor.renewVersions(change, command.getRenewVersions()));
       case RAISE_VERSION ->

@@ -40,6 +40,7 @@ final class LeaseAuthority implements NamespaceAuthority {
   private final Map<String, Long> reportedVersions = new ConcurrentHashMap<>();
   private final AtomicBoolean wasExpiryObserved = new AtomicBoolean();
   private volatile Lease lease;
+  private volatile long siteIncarnation;
   private volatile boolean siteRegistered;
   private volatile boolean restartUnconfirmed;
   private volatile boolean declarationSuspended;
@@ -89,6 +90,15 @@ final class LeaseAuthority implements NamespaceAuthority {
   @Override
   public boolean isSiteRegistered() {
     return siteRegistered;
+  }
+
+  @Override
+  public long getSiteIncarnation() {
+    return siteIncarnation;
+  }
+
+  void setSiteIncarnation(long incarnation) {
+    siteIncarnation = incarnation;
   }
 
   @Override

@@ -52,6 +52,7 @@ final class LeaseClient {
 
   private void applyUpdate(LeaseUpdate update, ClockReading sendTime) {
     lastUpdate = update;
+    authority.setSiteIncarnation(update.getIncarnation());
     // The lease is valid only with this directory, so the directory goes first.
     context.cache().mergeDeclaration(update.getDeclaration());
     context.cache().mergeDelta(update.getDelta());

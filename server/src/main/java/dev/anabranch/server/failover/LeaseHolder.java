@@ -321,12 +321,6 @@ final class LeaseHolder {
               .addAllNodeNames(
                   Lists.transform(
                       context.topology().getNodes(context.getLocalSite()), NodeId::name)));
-      if (isFirstRegistration) {
-        command
-            .getRegisterSiteBuilder()
-            .setBackupMillis(context.topology().getBackupMillis())
-            .setTombstoneRetentionMillis(context.tombstoneRetention().toMillis());
-      }
     }
     Futures.handleOnLoop(
         session.getLoop(),

@@ -147,6 +147,7 @@ final class SiteDirectory {
             .setSessionEpoch(session.getEpoch())
             .setUpdateSequence(updateSequence)
             .setSiteRegistered(isSiteRegistered())
+            .setIncarnation(expectedIdentity.getIncarnation())
             .setRestartUnconfirmed(isRestartUnconfirmed)
             .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalTime()));
     if (declaration != null) {

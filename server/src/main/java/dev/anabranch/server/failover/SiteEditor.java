@@ -8,6 +8,7 @@ import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVO
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.RaiseVersionCommand;
@@ -17,6 +18,7 @@ import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.NamespaceEditor;
+import dev.anabranch.server.namespace.NamespaceEpochs;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,25 +61,50 @@ final class SiteEditor {
     if (deploymentSites.size() > 1) {
       MetadataVoterRecords.checkVotersPresent(previous, command);
     }
-    SiteReplacements.checkBackupTime(change.getBase(), command);
-    SiteRecord successor =
-        SiteReplacements.addReplacement(
-            createSuccessor(previous, command, change.getRevision()),
-            previous,
-            command,
-            deploymentSites.stream().filter(monitor::hasLease).toList(),
-            clock.getWallClockMillis());
+    SiteRecord successor = createSuccessor(previous, command, change.getRevision());
     change.putSite(successor.toBuilder().setMetadataVoters(command.getMetadataVoters()).build());
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
-      if (namespace.getRetiredSitesList().contains(site)) {
-        change.putNamespace(setRetired(namespace, site, false));
-        recordReplacement(change, namespace.getId(), command);
+      String namespaceId = namespace.getId();
+      if (namespace.getEpoch().getPendingSourceSite().equals(site)) {
+        // The restore of all sites has given the site an unused version.
+        NamespaceRecord.Builder restored = namespace.toBuilder();
+        restored
+            .getEpochBuilder()
+            .clearPendingSourceSite()
+            .putSourceIncarnations(site, command.getIncarnation());
+        change.putNamespace(restored);
+        markWindowsLost(change, namespaceId, site);
+        recordReplacement(change, namespaceId, site, command.getIncarnation());
+      } else if (namespace.getRetiredSitesList().contains(site)
+          || namespace.getExcludedSitesList().contains(site)) {
+        admitSite(change, namespace, site, command.getIncarnation());
       } else if (namespace.getSitesList().contains(site) && previous.getIncarnation() != 0) {
         discardPreviousIncarnation(change, namespace, site);
-        markWindowsLost(change, namespace.getId(), site);
-        recordReplacement(change, namespace.getId(), command);
+        markWindowsLost(change, namespaceId, site);
+        recordReplacement(change, namespaceId, site, command.getIncarnation());
+        if (command.getFoundedByOperator()
+            && NamespaceSites.isOnlySite(namespace, site)
+            && change.getBase().getFormatVersion() >= FormatVersions.VERSION_4) {
+          NamespaceEpochs.beginEpoch(change, namespaceId, clock.getWallClockMillis());
+        }
       }
     }
+  }
+
+  /** Returns a retired or excluded site to {@code namespace}, and makes it catch up. */
+  void admitSite(DirectoryChange change, NamespaceRecord namespace, String site, long incarnation) {
+    NamespaceRecord.Builder updated = setRetired(namespace, site, false).clearExcludedSites();
+    namespace.getExcludedSitesList().stream()
+        .filter(other -> !other.equals(site))
+        .forEach(updated::addExcludedSites);
+    change.putNamespace(updated);
+    recordReplacement(change, namespace.getId(), site, incarnation);
+  }
+
+  /** Gives up what only {@code site} has of the namespace, which must not be active there. */
+  void retireFromNamespace(DirectoryChange change, String namespaceId, String site) {
+    change.putNamespace(setRetired(change.getNamespace(namespaceId), site, true));
+    markWindowsLost(change, namespaceId, site);
   }
 
   /** See {@link RenewVersionsCommand}. */
@@ -165,8 +192,7 @@ final class SiteEditor {
           Code.FAILED_PRECONDITION,
           "Site " + site + " is not known to be down. Stop it before you retire it.");
     }
-    change.putSite(
-        record.toBuilder().setRetired(true).setRetireMillis(clock.getWallClockMillis()).build());
+    change.putSite(record.toBuilder().setRetired(true).build());
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (!namespace.getReplicated() || !namespace.getSitesList().contains(site)) {
         continue;
@@ -178,8 +204,7 @@ final class SiteEditor {
             "Namespace %s is active at site %s or is moving there. Fail it over first."
                 .formatted(namespace.getName(), site));
       }
-      change.putNamespace(setRetired(namespace, site, true));
-      markWindowsLost(change, namespace.getId(), site);
+      retireFromNamespace(change, namespace.getId(), site);
     }
   }
 
@@ -254,12 +279,10 @@ final class SiteEditor {
 
   /** Makes the site catch up before it serves reads or counts toward a quorum of sites (R9). */
   private static void recordReplacement(
-      DirectoryChange change, String namespaceId, RegisterSiteCommand command) {
+      DirectoryChange change, String namespaceId, String site, long incarnation) {
     NamespaceRecord namespace = change.getNamespace(namespaceId);
     if (namespace.getReplicated()) {
-      change.putNamespace(
-          namespace.toBuilder()
-              .putReplacementIncarnations(command.getSite(), command.getIncarnation()));
+      change.putNamespace(namespace.toBuilder().putReplacementIncarnations(site, incarnation));
     }
   }
 

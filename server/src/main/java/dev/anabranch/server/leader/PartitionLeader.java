@@ -9,6 +9,7 @@ import dev.anabranch.server.partition.TimerIndex;
 import dev.anabranch.server.partition.UnsealedSlots;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.reconciliation.PartitionReconciliation;
+import dev.anabranch.server.replication.PartitionEpochs;
 import dev.anabranch.server.replication.PartitionReplication;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.retention.PartitionRetention;
@@ -63,6 +64,17 @@ public final class PartitionLeader implements GroupLeader {
       PartitionContext context,
       ReplicationContext replicationContext,
       List<Function<Partition, ? extends GroupLeader>> serviceFactories) {
+    return PartitionEpochs.open(session, replicationContext)
+        .thenCompose(
+            epochs -> loadLeader(session, context, replicationContext, serviceFactories, epochs));
+  }
+
+  private static CompletableFuture<PartitionLeader> loadLeader(
+      LeaderSession session,
+      PartitionContext context,
+      ReplicationContext replicationContext,
+      List<Function<Partition, ? extends GroupLeader>> serviceFactories,
+      PartitionEpochs epochs) {
     CompletableFuture<StoredState> storedState =
         session.read(
             reader ->
@@ -70,7 +82,7 @@ public final class PartitionLeader implements GroupLeader {
                     TimerIndex.readWatermarks(reader),
                     UnsealedSlots.readSlots(reader),
                     PartitionReconciliation.readLastRollbackSequence(reader)));
-    return PartitionReplication.open(session, replicationContext)
+    return PartitionReplication.open(session, replicationContext, epochs)
         .thenCombine(
             storedState,
             (replication, stored) ->

@@ -58,6 +58,11 @@ public final class DirectoryChange {
     changedNamespaces.put(namespace.getId(), namespace.setRevision(getRevision()).build());
   }
 
+  /** Returns the record of {@code site} as it is in this change. */
+  public SiteRecord getSite(String site) {
+    return changedSites.getOrDefault(site, base.getSite(site));
+  }
+
   public void putSite(SiteRecord site) {
     changedSites.put(site.getName(), site);
   }

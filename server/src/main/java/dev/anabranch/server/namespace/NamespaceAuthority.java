@@ -25,6 +25,9 @@ public interface NamespaceAuthority {
    */
   boolean isSiteRegistered();
 
+  /** Returns the incarnation on this site's disks, or 0 if this node does not know it yet. */
+  long getSiteIncarnation();
+
   /**
    * Reports that a transition with {@code version} exists. From now on this node is not active
    * under a lower version.

@@ -86,10 +86,14 @@ public interface NamespaceDirectory {
   /** Throws {@code FAILED_PRECONDITION} unless {@code site} is a site of {@code namespace}. */
   static void checkStoredAt(NamespaceRecord namespace, String site) {
     if (!namespace.getSitesList().contains(site)) {
+      String reason =
+          namespace.getExcludedSitesList().contains(site)
+              ? ". " + NamespaceEpochs.describeExclusion(namespace, site)
+              : "";
       throw new ApiException(
           Code.FAILED_PRECONDITION,
-          "Namespace %s is not stored at site %s; it is active at site %s"
-              .formatted(namespace.getName(), site, namespace.getActiveSite()),
+          "Namespace %s is not stored at site %s; it is active at site %s%s"
+              .formatted(namespace.getName(), site, namespace.getActiveSite(), reason),
           NamespaceNotActiveFailure.newBuilder()
               .setNamespace(namespace.getName())
               .setCurrentCluster(site)

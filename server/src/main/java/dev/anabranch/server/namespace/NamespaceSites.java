@@ -25,35 +25,6 @@ public final class NamespaceSites {
     return endChange(namespace, namespace.getSiteChange().getLeavingSitesList());
   }
 
-  /**
-   * Makes {@code formerSites} leave {@code namespace} once more, so that the remaining sites get
-   * all that they have.
-   *
-   * @param deploymentSites gives the order of the sites
-   */
-  public static NamespaceRecord repeatRemoval(
-      NamespaceRecord namespace,
-      List<String> formerSites,
-      List<String> deploymentSites,
-      long revision) {
-    if (formerSites.isEmpty()) {
-      return namespace;
-    }
-    return namespace.toBuilder()
-        .setReplicated(true)
-        .clearSites()
-        .addAllSites(
-            deploymentSites.stream()
-                .filter(
-                    site -> formerSites.contains(site) || namespace.getSitesList().contains(site))
-                .toList())
-        .setSiteChange(
-            namespace.getSiteChange().toBuilder()
-                .setRevision(revision)
-                .addAllLeavingSites(formerSites))
-        .build();
-  }
-
   /** Returns whether {@code site} is a site of {@code namespace}, retired or not. */
   public static boolean isMember(NamespaceRecord namespace, String site) {
     return namespace.getSitesList().contains(site)
@@ -207,7 +178,9 @@ public final class NamespaceSites {
             .clearSites()
             .addAllSites(subtractSites(namespace.getSitesList(), removedSites))
             .clearRetiredSites()
-            .addAllRetiredSites(subtractSites(namespace.getRetiredSitesList(), removedSites));
+            .addAllRetiredSites(subtractSites(namespace.getRetiredSitesList(), removedSites))
+            .clearExcludedSites()
+            .addAllExcludedSites(subtractSites(namespace.getExcludedSitesList(), removedSites));
     removedSites.forEach(updated::removeReplacementIncarnations);
     return updated
         .setReplicated(updated.getSitesCount() + updated.getRetiredSitesCount() > 1)

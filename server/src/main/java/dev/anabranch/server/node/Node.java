@@ -13,6 +13,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.server.admin.AdminModule;
 import dev.anabranch.server.backup.BackupApi;
 import dev.anabranch.server.backup.RestoreSource;
@@ -32,7 +33,6 @@ import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.leader.PartitionHost;
-import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.outbox.OutboxModule;
 import dev.anabranch.server.partition.PartitionOptions;
@@ -100,7 +100,6 @@ public final class Node implements AutoCloseable {
             topology,
             config.namespaces(),
             BackupDirectoryFile.openFile(environment.disk(), getBackupDirectory(environment)),
-            config.reconciliation().tombstoneRetention(),
             config.retention().gracePeriod(),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
@@ -165,10 +164,10 @@ public final class Node implements AutoCloseable {
     new NodeApi(membership).registerHandlers(api);
   }
 
-  private static DirectorySnapshot getBackupDirectory(NodeEnvironment environment) {
+  private static DirectoryDelta getBackupDirectory(NodeEnvironment environment) {
     return environment.consensusOptions().initialState() instanceof RestoreSource backup
         ? backup.getDirectory()
-        : DirectorySnapshot.EMPTY;
+        : DirectoryDelta.getDefaultInstance();
   }
 
   private void wireBackup(NodeRuntime runtime, NodeConfig config) {

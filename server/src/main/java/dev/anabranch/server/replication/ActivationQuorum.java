@@ -1,6 +1,9 @@
 package dev.anabranch.server.replication;
 
 import com.google.common.collect.Maps;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
@@ -8,11 +11,15 @@ import dev.anabranch.protocol.replication.AcceptanceBound;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.DirectorySnapshot;
+import dev.anabranch.server.namespace.NamespaceEpochs;
 import dev.anabranch.server.namespace.NamespaceSites;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,6 +30,8 @@ import java.util.function.ToLongFunction;
  * sites can have confirmed (R9).
  */
 final class ActivationQuorum {
+  private static final Duration EPOCH_TIMEOUT = Duration.ofSeconds(2);
+
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final VersionFences fences;
@@ -71,11 +80,49 @@ final class ActivationQuorum {
     return current != null
         && responsesBySite.keySet().containsAll(listTailSources(current))
         && (!needsStrandedTails() || caughtUpSites.containsAll(responsesBySite.keySet()))
+        && !needsNewEpoch(current)
         && SiteQuorums.isActivationQuorum(
             current,
             caughtUpSites,
             site -> isIntact(site) || isWithinBound(site, current, caughtUpSites),
             isDetachedSiteCovered(current));
+  }
+
+  /** Returns whether every site has lost its disks, and the epoch began with other rows. */
+  private boolean needsNewEpoch(NamespaceRecord current) {
+    DirectorySnapshot directory = session.context().directoryClient().getCachedDirectory();
+    List<String> sites = NamespaceEpochs.listSourceSites(current);
+    return directory.getFormatVersion() >= FormatVersions.VERSION_4
+        && sites.stream().allMatch(this::hasLostDisks)
+        && !sites.stream()
+            .allMatch(
+                site ->
+                    NamespaceEpochs.isSource(
+                        current, site, directory.getSite(site).getIncarnation()));
+  }
+
+  private boolean hasLostDisks(String site) {
+    return site.equals(session.getLocalSite())
+        ? fences.isRecoveringFromDiskLoss(namespace.getId())
+        : responsesBySite
+            .getOrDefault(site, VersionFenceResponse.getDefaultInstance())
+            .getDisksLost();
+  }
+
+  /** An older response can be from an earlier incarnation, whose successor has other rows. */
+  void requestEpochIfNeeded() {
+    NamespaceRecord current = session.findLiveNamespace(namespace.getId());
+    if (current != null
+        && needsNewEpoch(current)
+        && NamespaceEpochs.listSourceSites(current).stream()
+            .map(responsesBySite::get)
+            .filter(Objects::nonNull)
+            .allMatch(response -> response.getNamespaceRevision() == current.getRevision())) {
+      DirectoryCommand.Builder command =
+          DirectoryCommand.newBuilder().setBeginEpoch(NamespaceEpochs.startCommand(current));
+      Futures.logUnexpectedFailure(
+          session.context().directoryClient().sendCommand(command, EPOCH_TIMEOUT));
+    }
   }
 
   /** Returns the sites that have not answered, if the quorum needs one of them. */

@@ -153,6 +153,7 @@ final class Activator {
       } else {
         delayedQuorums.put(namespaceId, quorum);
         quorum.fetchMissingEntries();
+        quorum.requestEpochIfNeeded();
         startRound();
       }
     }

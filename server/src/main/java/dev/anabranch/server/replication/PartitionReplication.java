@@ -43,6 +43,7 @@ public final class PartitionReplication implements PeerBranches {
   private final ConfirmationTracker confirmations;
   private final StandbyRecovery recovery;
   private final VersionRaiser versionRaiser;
+  private final EpochExclusion exclusion;
   private final PeerSites peers;
   private final PartitionWriteLease lease;
   private final ReplicationServices services;
@@ -63,6 +64,7 @@ public final class PartitionReplication implements PeerBranches {
     this.versionFences = new VersionFences(session, logs, stored.versionFences());
     this.confirmations = new ConfirmationTracker(session, logs, versionFences);
     this.versionRaiser = new VersionRaiser(session, logs);
+    this.exclusion = new EpochExclusion(session, this::handleNamespaceChange);
     this.peers = new PeerSites(session, logs);
     this.receivers = new LogReceivers(session, logs, versionFences);
     this.fetcher = new SegmentFetcher(session, logs, versionFences, receivers);
@@ -80,7 +82,7 @@ public final class PartitionReplication implements PeerBranches {
 
   /** Loads the partition's watermarks and fences. Nothing is written before {@link #start}. */
   public static CompletableFuture<PartitionReplication> open(
-      LeaderSession leader, ReplicationContext context) {
+      LeaderSession leader, ReplicationContext context, PartitionEpochs epochs) {
     return leader
         .read(
             reader ->
@@ -93,7 +95,8 @@ public final class PartitionReplication implements PeerBranches {
         .thenApply(
             stored -> {
               RestartGuard guard =
-                  new RestartGuard(leader, context, stored.restart(), !stored.logs().isEmpty());
+                  new RestartGuard(
+                      leader, context, epochs, stored.restart(), !stored.logs().isEmpty());
               return new PartitionReplication(
                   new ReplicationSession(leader, context, guard), stored);
             });
@@ -104,7 +107,8 @@ public final class PartitionReplication implements PeerBranches {
       LeaderEndpoint<L> endpoint, Function<L, PartitionReplication> accessor) {
     endpoint.register(
         ReplicationMethods.SHIP,
-        (leader, request) -> accessor.apply(leader).receivers.receiveSegment(request));
+        (leader, request) ->
+            accessor.apply(leader).getReceivers(request.getNamespaceId()).receiveSegment(request));
     endpoint.register(
         ReplicationMethods.AWAIT_SEGMENT,
         (leader, request) -> accessor.apply(leader).receivers.awaitSegment(request));
@@ -131,6 +135,9 @@ public final class PartitionReplication implements PeerBranches {
     endpoint.register(
         ReplicationControl.APPLY_BARRIER,
         (leader, request) -> accessor.apply(leader).versionFences.handleBarrier(request));
+    endpoint.register(
+        ReplicationControl.DROP_ROWS,
+        (leader, request) -> accessor.apply(leader).exclusion.dropRows(request));
     endpoint.register(
         ReplicationControl.FENCE,
         (leader, request) -> accessor.apply(leader).fenceAndDrain(request));
@@ -212,7 +219,18 @@ public final class PartitionReplication implements PeerBranches {
     session.leader().getLoop().execute(() -> handleNamespaceChange(namespaceId));
   }
 
+  private LogReceivers getReceivers(String namespaceId) {
+    session.restartGuard().getEpochs().checkAcceptsEntries(namespaceId);
+    return receivers;
+  }
+
+  private boolean hasRows(String namespaceId) {
+    return logs.listLogs(namespaceId).stream().anyMatch(log -> log.getStaged().getSequence() > 0)
+        || requireNonNull(stagedSnapshots).hasPages(namespaceId);
+  }
+
   private void handleNamespaceChange(String namespaceId) {
+    exclusion.handleNamespaceChange(namespaceId, hasRows(namespaceId));
     logs.notifyChange(namespaceId);
     recovery.handleNamespaceChange(namespaceId);
     versionRaiser.handleNamespaceChange(namespaceId);
@@ -222,6 +240,7 @@ public final class PartitionReplication implements PeerBranches {
 
   private CompletableFuture<SnapshotTransferResponse> receiveSnapshotPage(
       SnapshotTransferRequest request) {
+    session.restartGuard().getEpochs().checkAcceptsEntries(request.getNamespaceId());
     versionFences.raiseFence(request.getNamespaceId(), request.getFenceVersion());
     return requireNonNull(snapshotTransferReceiver).receivePage(request);
   }

@@ -1,9 +1,11 @@
 package dev.anabranch.server.replication;
 
+import com.google.protobuf.Empty;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.namespace.EpochCommand;
 import dev.anabranch.protocol.replication.FenceRequest;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.PartitionStatus;
@@ -34,6 +36,10 @@ public final class ReplicationControl {
           SiteChangeBarrier.parser(),
           NamespaceWatermarks.parser());
 
+  static final PeerMethod<EpochCommand, Empty> DROP_ROWS =
+      new PeerMethod<>(
+          "replication.drop-rows", TrafficClass.CONTROL, EpochCommand.parser(), Empty.parser());
+
   private final GroupRouter router;
 
   public ReplicationControl(GroupRouter router) {
@@ -55,6 +61,13 @@ public final class ReplicationControl {
       String site, int partitionIndex, SiteChangeBarrier barrier, Duration timeout) {
     return router.callLeader(
         site, GroupId.forPartition(partitionIndex), APPLY_BARRIER, barrier, timeout);
+  }
+
+  /** Deletes the partition's rows of another epoch, or of a namespace that its site has left. */
+  public CompletableFuture<Empty> dropRows(
+      int partitionIndex, EpochCommand request, Duration timeout) {
+    return router.callLeader(
+        request.getSite(), GroupId.forPartition(partitionIndex), DROP_ROWS, request, timeout);
   }
 
   /** Returns the partition's watermarks, the lag window of each version, and each peer's lag. */

@@ -48,13 +48,15 @@ record ReplicationSession(
 
   /**
    * Returns whether {@code site} is known to store the namespace. At a site that was removed from
-   * the namespace it is always false, which stops all replication from there.
+   * the namespace, or has rows of another epoch, it is always false, which stops all replication
+   * from there.
    */
   boolean isStoredAt(String namespaceId, String site) {
     NamespaceRecord namespace = findLiveNamespace(namespaceId);
     return namespace != null
         && namespace.getSitesList().contains(site)
-        && NamespaceSites.isMember(namespace, getLocalSite());
+        && NamespaceSites.isMember(namespace, getLocalSite())
+        && restartGuard.getEpochs().isCurrent(namespace);
   }
 
   /** Returns whether this site is active at a version that the global group has not committed. */

@@ -11,17 +11,23 @@ import dev.anabranch.server.store.PartitionTable;
  * Blocks the namespaces of a partition after a {@linkplain LeaderSession#getRestartId restart}. Its
  * rows and its site's directory can be old copies, so any failover version that it knows can have
  * further entries at other sites, in task tokens or in workers' caches. {@link RestartRecovery}
- * unblocks it.
+ * unblocks it. A namespace whose rows are of another epoch stays blocked.
  */
 final class RestartGuard {
   private final LeaderSession leader;
   private final NamespaceDirectory directory;
+  private final PartitionEpochs epochs;
   private final long restartId;
   private final boolean hasLostLogs;
   private RestartRecord record;
 
   RestartGuard(
-      LeaderSession leader, ReplicationContext context, RestartRecord stored, boolean hasLogs) {
+      LeaderSession leader,
+      ReplicationContext context,
+      PartitionEpochs epochs,
+      RestartRecord stored,
+      boolean hasLogs) {
+    this.epochs = epochs;
     this.leader = leader;
     this.directory = context.directory();
     this.restartId = leader.getRestartId();
@@ -40,6 +46,15 @@ final class RestartGuard {
    * Returns whether the partition must not write, serve reads or count toward a quorum of sites.
    */
   boolean isBlocked(String namespaceId) {
+    // The epoch is read second, so that it is from after a restart.
+    return isBlockedByRestart(namespaceId) || !epochs.isCurrent(namespaceId);
+  }
+
+  PartitionEpochs getEpochs() {
+    return epochs;
+  }
+
+  private boolean isBlockedByRestart(String namespaceId) {
     if (isRenewed()) {
       return directory.getRevision() < record.getRenewedRevision();
     }

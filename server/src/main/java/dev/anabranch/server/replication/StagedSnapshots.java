@@ -57,6 +57,10 @@ final class StagedSnapshots {
         reader, PartitionTable.SNAPSHOT_PROGRESS.startKey(), StagedSnapshot.parser());
   }
 
+  boolean hasPages(String namespaceId) {
+    return getSnapshot(namespaceId).getPageCount() > 0;
+  }
+
   SnapshotTransferProgress getProgress(String namespaceId) {
     return getSnapshot(namespaceId).getProgress();
   }

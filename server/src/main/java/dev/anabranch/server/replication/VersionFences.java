@@ -167,6 +167,7 @@ final class VersionFences {
     VersionFenceResponse.Builder response =
         VersionFenceResponse.newBuilder()
             .setRecovering(isRecovering(namespaceId))
+            .setDisksLost(isRecoveringFromDiskLoss(namespaceId))
             .setNamespaceRevision(namespace.getRevision())
             .setAcceptanceBound(getAcceptanceBound(namespace))
             .setCompletedBarrierRevision(getCompletedBarrierRevision(namespaceId));

@@ -67,6 +67,8 @@ public enum PartitionTable {
   /** (namespace ID, page index): a compressed page of a snapshot that has not been applied. */
   SNAPSHOT_PAGE(0x27),
   // 0x28 is reserved: data of format versions 1 to 3 can have an empty row with that key.
+  /** (namespace ID): the epoch of the namespace to which its rows belong. */
+  EPOCH(0x2c),
   /** Tasks that wait for a poller. The matching package defines the keys. */
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */

@@ -104,6 +104,8 @@ class BackupScenarioTest {
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(getFailoverVersion(east.getClient())).isGreaterThan(lastVersion);
+    SimulatedBackup.dropExcludedRows(east.getClient());
+    scenario.runFor(Duration.ofSeconds(30));
     SimulatedSite central = scenario.getSite("central");
     central.getClient().failOverGracefully();
     finishWorkflows(central);

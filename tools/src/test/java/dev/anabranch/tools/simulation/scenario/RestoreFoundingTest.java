@@ -167,6 +167,8 @@ class RestoreFoundingTest {
     scenario.runFor(RESTORE_DURATION.multipliedBy(2));
 
     assertWorkflowsAcceptSignals(scenario);
+    SimulatedBackup.dropExcludedRows(east.getClient());
+    scenario.runFor(RESTORE_DURATION);
     assertThat(east.getClient().listRuns()).hasSize(WORKFLOW_IDS.size() + 1);
   }
 
@@ -190,8 +192,11 @@ class RestoreFoundingTest {
     scenario.runFor(RESTORE_DURATION.multipliedBy(2));
 
     assertWorkflowsAcceptSignals(scenario);
-    assertThat(west.getClient().describeNamespace().getNamespace().getSitesList())
-        .containsExactly("west");
+    SimulatedBackup.dropExcludedRows(west.getClient());
+    scenario.runFor(RESTORE_DURATION);
+    west.getClient().failOverGracefully();
+    changeSites(scenario, "west");
+    assertWorkflowsAcceptSignals(scenario);
   }
 
   @Test

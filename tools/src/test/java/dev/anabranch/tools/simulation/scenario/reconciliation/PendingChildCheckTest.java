@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West is the only site that remains, and one of its partitions has lagged behind the other. */
 class PendingChildCheckTest extends ThreeSiteFixture {
@@ -78,82 +77,6 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     sendSignalsWhileAPartitionLags();
 
     assertSignalsArriveOnce(restoreAllSitesFromWest(directory));
-  }
-
-  @Test
-  void signalsArriveOnceAfterALaterRestoreOfANewerBackup(
-      @TempDir Path olderDirectory, @TempDir Path newerDirectory) throws IOException {
-    scenario.expectLossOfConfirmedHistory();
-    for (String id : PARENT_IDS) {
-      east.getClient().startWorkflow("receiver-of-" + id, AWAIT_RELEASE);
-      east.getClient()
-          .startWorkflow(id, AWAIT_RELEASE, new Step.SendSignal("receiver-of-" + id, "loaded"));
-    }
-    east.startWorker();
-    scenario.runFor(Duration.ofSeconds(10));
-    SimulatedBackup olderBackup = createBackup(central, olderDirectory);
-    cutOffOnePartition();
-    PARENT_IDS.forEach(id -> east.getClient().signalWorkflow(id, "release"));
-    PARENT_IDS.forEach(id -> east.getClient().awaitResult(id));
-    scenario.runFor(Duration.ofSeconds(5));
-    SimulatedBackup newerBackup = createBackup(west, newerDirectory);
-    scenario.expectLossOfUnsavedHistory();
-    scenario.loseAllSites();
-    olderBackup.restoreSite(central, TWO_PARTITIONS, true);
-    scenario.healFaults();
-    scenario.runFor(Duration.ofSeconds(30));
-
-    // The restore of the active site would start another scan.
-    central.getClient().failOverGracefully();
-    west.expectSecondFounding();
-    newerBackup.restoreSite(west, TWO_PARTITIONS, false);
-    scenario.runFor(Duration.ofSeconds(60));
-
-    SimulatedSite site =
-        scenario.getSite(west.getClient().describeNamespace().getNamespace().getActiveSite());
-    // The senders in the lagging partition are still waiting in both backups.
-    site.getClient().listRuns().stream()
-        .filter(run -> !run.hasCloseTime())
-        .map(run -> run.getExecution().getWorkflowId())
-        .filter(PARENT_IDS::contains)
-        .forEach(id -> site.getClient().signalWorkflow(id, "release"));
-    assertSignalsArriveOnce(site);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A signal fails if its target is in a late tail that has yet to arrive",
-      withExceptions = AssertionError.class)
-  void signalsWaitForTheirTargetsDuringALaterRestore(
-      @TempDir Path olderDirectory, @TempDir Path newerDirectory) throws IOException {
-    SimulatedBackup olderBackup = createBackup(central, olderDirectory);
-    for (String id : PARENT_IDS) {
-      east.getClient().startWorkflow("receiver-of-" + id, AWAIT_RELEASE);
-      east.getClient().startWorkflow(id, new Step.SendSignal("receiver-of-" + id, "loaded"));
-    }
-    scenario.awaitReplication();
-    SimulatedBackup newerBackup = createBackup(west, newerDirectory);
-    scenario.expectLossOfConfirmedHistory();
-    scenario.expectLossOfUnsavedHistory();
-    scenario.loseAllSites();
-    olderBackup.restoreSite(central, TWO_PARTITIONS, true);
-    scenario.healFaults();
-    scenario.runFor(Duration.ofSeconds(30));
-    central.getClient().failOverGracefully();
-    central.startWorker();
-
-    var cut =
-        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
-    west.expectSecondFounding();
-    newerBackup.restoreSite(west, TWO_PARTITIONS, false);
-    scenario.runFor(Duration.ofSeconds(30));
-    cutOffOnePartition();
-    cut.heal();
-    scenario.runFor(Duration.ofSeconds(30));
-    scenario.healFaults();
-    scenario.runFor(Duration.ofSeconds(60));
-
-    assertSignalsArriveOnce(central);
   }
 
   @Test

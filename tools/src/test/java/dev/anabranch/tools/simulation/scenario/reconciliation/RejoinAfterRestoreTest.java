@@ -3,26 +3,27 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.rpc.Code;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** West leaves a namespace after it has reclaimed workflows that are open in east's backup. */
+/** A site returns with rows from before or after the backup that a namespace has continued from. */
 class RejoinAfterRestoreTest extends ThreeSiteFixture {
   private static final ScenarioOptions SHORT_RETENTION =
       OPTIONS.withConfigValue("reconciliation.tombstone-retention", "30s");
@@ -38,7 +39,7 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 180})
-  void formerSiteJoinsOnlyWithoutItsOldRows(int joinDelaySeconds) throws IOException {
+  void formerSiteJoinsOnceItsOldRowsAreDropped(int joinDelaySeconds) throws IOException {
     removeWest().restoreSite(east, SHORT_RETENTION, false);
     scenario.expectLossOfUnsavedHistory();
     scenario.expectLossOfConfirmedHistory();
@@ -48,6 +49,7 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(joinDelaySeconds));
 
     requestSites("east", "west");
+
     assertThat(east.getClient().listRuns()).hasSize(2);
     assertThat(isChangePending()).isTrue();
     assertThat(catchApiException(west.getClient()::failOverByForce)).hasMessageContaining("join");
@@ -55,16 +57,118 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     assertThat(east.getClient().listRuns()).hasSize(2);
     requestSites("east", "west");
     String second = sendSignal(east, "joining");
-
-    west.killNodes();
-    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
-    west.expectSecondFounding();
-    west.startNodes();
-    scenario.runFor(SETTLING_TIME);
-    west.getClient().failOverGracefully();
-
+    readmitAndActivate(west);
     assertThat(getSignals(west)).containsExactly(first, second);
     assertThat(west.getClient().listRuns()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void siteWithANewerBackupStaysOutUntilItsRowsAreDropped(boolean isRetired) throws IOException {
+    String runId = startReplicated(AWAIT_RELEASE);
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    deleteRun(east, runId);
+    east.getClient().startWorkflow("receiver", AWAIT_RELEASE);
+    east.getClient().startWorkflow("sender", new Step.SendSignal("receiver", "loaded"));
+    scenario.runFor(Duration.ofMinutes(3));
+    SimulatedBackup newerBackup = createBackup(west, "newer");
+    String signal = sendSignal(restoreAllSites(eastBackup, isRetired), "restored");
+    east.startWorker();
+
+    west.expectSecondFounding();
+    newerBackup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(catchApiException(west.getClient()::listRuns))
+        .hasMessageContaining("drop-rows default --site west");
+    assertThat(countRows(west, PartitionTable.WORKFLOW_HEAD)).isEqualTo(2);
+    assertThat(east.getClient().listRuns()).hasSize(1);
+    readmitAndActivate(west);
+    assertThat(getSignals(west)).containsExactly(signal);
+    assertThat(west.getClient().listRuns()).hasSize(1);
+  }
+
+  @Test
+  void diskCopiesFromBeforeTheDropAreExcludedAgain() throws IOException {
+    startReplicated(AWAIT_RELEASE);
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    sendSignal(east, "lost");
+    scenario.awaitReplication();
+    SimulatedBackup westBackup = createBackup(west, "west");
+    String signal = sendSignal(restoreAllSites(eastBackup, /* retiresWest= */ false), "restored");
+    west.expectSecondFounding();
+    westBackup.restoreSite(west, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+    var images = west.copyDisks();
+    readmitAndActivate(west);
+
+    west.restoreDisks(images, /* hasRestoredOption= */ false);
+    scenario.runFor(SETTLING_TIME);
+
+    readmitAndActivate(west);
+    assertThat(getSignals(west)).containsExactly(signal);
+  }
+
+  /** Each declaration adds the wall clock, so the backup's versions can exceed the restore's. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void writesContinueBesideABackupWithDeclarationsOfARemovedSite(int declarationCount)
+      throws IOException {
+    startReplicated(AWAIT_RELEASE);
+    SimulatedBackup eastBackup = createBackup(east, "east");
+    scenario.expectLossOfConfirmedHistory();
+    for (int index = 0; index < declarationCount; index++) {
+      scenario.getSites().forEach(SimulatedSite::killNodes);
+      west.startNodes();
+      scenario.runFor(SETTLING_TIME);
+      west.getClient()
+          .call(
+              AdminServiceGrpc.getDeclareSitesLostMethod(),
+              DeclareSitesLostRequest.newBuilder()
+                  .addLostSites("east")
+                  .addLostSites("central")
+                  .setConfirmed(true)
+                  .build());
+      west.getClient().awaitActive();
+    }
+    scenario.healFaults();
+    scenario.runFor(SETTLING_TIME);
+    SimulatedBackup centralBackup = createBackup(central, "central");
+    String first = sendSignal(restoreAllSites(eastBackup, /* retiresWest= */ false), "restored");
+    requestSites("east", "central");
+
+    central.expectSecondFounding();
+    centralBackup.restoreSite(central, SHORT_RETENTION, false);
+    scenario.runFor(SETTLING_TIME);
+
+    String second = sendSignal(east, "excluded");
+    readmitAndActivate(central);
+    assertThat(getSignals(central)).containsExactly(first, second);
+  }
+
+  @Test
+  void rowsOfACurrentSiteCannotBeDropped() {
+    startReplicated(AWAIT_RELEASE);
+
+    assertThat(catchApiException(() -> SimulatedBackup.dropRows(east.getClient(), "west")))
+        .hasMessageContaining("is not excluded");
+
+    assertThat(west.getClient().listRuns()).hasSize(1);
+  }
+
+  @Test
+  void formerSiteJoinsAgainAfterItsRowsAreDropped() {
+    startReplicated(AWAIT_RELEASE);
+    String signal = sendSignal(east, "before");
+    requestSites("east", "central");
+
+    SimulatedBackup.dropRows(east.getClient(), "west");
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(countRows(west, PartitionTable.TRANSITION)).isZero();
+    requestSites("east", "central", "west");
+    west.getClient().failOverGracefully();
+    assertThat(getSignals(west)).containsExactly(signal);
   }
 
   @Test
@@ -78,36 +182,6 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
 
     assertThat(isChangePending()).isFalse();
     assertThat(west.getClient().listRuns()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void siteWithAMuchNewerBackupIsRefused(boolean isRetired) throws IOException {
-    String runId = startReplicated(AWAIT_RELEASE);
-    SimulatedBackup eastBackup = createBackup(east, "east");
-    scenario.runFor(Duration.ofSeconds(10));
-    SimulatedBackup closeBackup = createBackup(west, "close");
-    deleteRun(east, runId);
-    scenario.runFor(Duration.ofMinutes(3));
-    SimulatedBackup newerBackup = createBackup(west, "newer");
-    SimulatedSite activeSite = restoreAllSites(eastBackup, isRetired);
-    String first = sendSignal(activeSite, "restored");
-
-    west.expectSecondFounding();
-    newerBackup.restoreSite(west, SHORT_RETENTION, false);
-    scenario.runFor(SETTLING_TIME);
-
-    assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isZero();
-    assertThat(catchApiException(west.getClient()::listRuns).getCode())
-        .isEqualTo(isRetired ? Code.FAILED_PRECONDITION : Code.UNAVAILABLE);
-    assertThat(getSignals(east)).containsExactly(first);
-
-    west.expectSecondFounding();
-    closeBackup.restoreSite(west, SHORT_RETENTION, false);
-    scenario.runFor(SETTLING_TIME);
-    west.getClient().failOverGracefully();
-
-    assertThat(getSignals(west)).containsExactly(first);
   }
 
   @Test
@@ -138,9 +212,6 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A site that joined after the restore counts as one that has kept the namespace",
-      withExceptions = AssertionError.class)
   void muchNewerBackupLosesNoWorkflowAfterASiteHasJoined() throws IOException {
     requestSites("east", "west");
     String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
@@ -156,15 +227,14 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     eastBackup.restoreSite(east, SHORT_RETENTION, false);
     scenario.runFor(SETTLING_TIME.multipliedBy(2));
     String signal = sendSignal(east, "restored");
+    SimulatedBackup.dropRows(east.getClient(), "central");
     requestSites("east", "central", "west");
 
     westBackup.restoreSite(west, SHORT_RETENTION, false);
     scenario.runFor(SETTLING_TIME);
 
-    // A refusal of the backup leaves west without a lease.
-    if (west.getClient().describeNamespace().getLease().getRemainingMillis() > 0) {
-      assertThat(west.getClient().listRuns()).hasSize(1);
-    }
+    readmitAndActivate(west);
+    assertThat(west.getClient().listRuns()).hasSize(1);
     assertThat(getSignals(east)).containsExactly(signal);
   }
 
@@ -185,7 +255,7 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
   }
 
   @Test
-  void backupOfARetiredSiteFromAfterTheRestoreIsRefused() throws IOException {
+  void laterBackupOfRowsFromBeforeTheRestoreIsExcluded() throws IOException {
     String runId = startReplicated(AWAIT_RELEASE);
     SimulatedBackup eastBackup = createBackup(east, "east");
     deleteRun(east, runId);
@@ -203,7 +273,7 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     westBackup.restoreSite(west, SHORT_RETENTION, false);
     scenario.runFor(SETTLING_TIME);
 
-    assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isZero();
+    assertThat(listExcludedSites()).containsExactly("west");
     assertThat(getSignals(east)).containsExactly(signal);
   }
 
@@ -214,12 +284,10 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     retireAndRestoreWest(createBackup(west, "west"));
 
     assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isPositive();
+    assertThat(listExcludedSites()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backup from after the retirement counts as data from the last registration",
-      withExceptions = AssertionError.class)
   void backupOfARetiredSiteIsAcceptedAfterAnEarlierRestoreOfItsPeer() throws IOException {
     restoreEastWhileWestIsDown();
     east.getClient().failOverGracefully();
@@ -234,6 +302,7 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
     scenario.runFor(SETTLING_TIME);
 
     assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isPositive();
+    assertThat(listExcludedSites()).isEmpty();
   }
 
   private void restoreEastWhileWestIsDown() throws IOException {
@@ -280,9 +349,18 @@ class RejoinAfterRestoreTest extends ThreeSiteFixture {
   }
 
   private SimulatedBackup createBackup(SimulatedSite site, String name) throws IOException {
-    SimulatedBackup backup = new SimulatedBackup(Files.createDirectory(directory.resolve(name)));
-    backup.downloadFiles(site.getClient(), SimulatedBackup.openBackup(site.getClient()));
-    return backup;
+    return SimulatedBackup.createBackup(site, directory.resolve(name));
+  }
+
+  private List<String> listExcludedSites() {
+    return east.getClient().describeNamespace().getNamespace().getExcludedSitesList();
+  }
+
+  private void readmitAndActivate(SimulatedSite site) {
+    assertThat(listExcludedSites()).containsExactly(site.getName());
+    SimulatedBackup.dropExcludedRows(east.getClient());
+    scenario.runFor(SETTLING_TIME);
+    site.getClient().failOverGracefully();
   }
 
   /** Returns the backup of east. */
