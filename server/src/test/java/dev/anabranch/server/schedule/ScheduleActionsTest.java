@@ -1,5 +1,6 @@
 package dev.anabranch.server.schedule;
 
+import org.junit.jupiter.api.Test;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class ScheduleActionsTest {
+  @Test
+  void actionsThatAnEarlierReleaseHasReservedRemain() {
+    var definition = JobDefinition.newBuilder();
+    definition.getScheduleBuilder().getScheduleBuilder().getStateBuilder().setLimitedActions(true);
+    var progress = JobProgress.newBuilder();
+    progress.getScheduleBuilder().setReservedActionCount(2);
+
+    ScheduleEditor schedule = new ScheduleEditor(new Job(definition.build(), progress.build()));
+
+    assertThat(schedule.getDefinition().getSchedule().getState().getRemainingActions()).isEqualTo(2);
+    assertThat(schedule.getProgress().getReservedActionCount()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"false, '', true", "true, '', false", "true, trigger, true"})
   void bufferedActionStopsTheRunningWorkflowOnlyIfItCanStart(

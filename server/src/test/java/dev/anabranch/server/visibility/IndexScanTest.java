@@ -1,5 +1,8 @@
 package dev.anabranch.server.visibility;
 
+import dev.anabranch.protocol.visibility.SortOrder;
+import dev.anabranch.protocol.visibility.ListPageToken;
+import com.google.protobuf.ByteString;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_BOOL;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_DATETIME;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_DOUBLE;
@@ -123,6 +126,15 @@ final class IndexScanTest {
     assertThat(listAllPages(query)).isNotEmpty();
 
     assertThat(ROWS.getReadCount() - readCount).isLessThan(2 * IndexScan.MAX_CANDIDATE_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, 6", "false, true, 2", "true, false, 2", "true, true, 6"})
+  void tokenOfAnEarlierBatchCoversTheRunsUpToItsCursor(boolean byCloseTime, boolean isAscending, int passedRun) {
+    var order = SortOrder.newBuilder().setByCloseTime(byCloseTime).setAscending(isAscending).build();
+    ByteString token = ListPageToken.newBuilder().setOrder(order).setCursor(IndexLayout.getSortKey(createRun(4), order)).build().toByteString();
+
+    assertThat(List.of(2, 4, 6)).filteredOn(run -> ChainLister.precedesPage(createRun(run), token)).containsExactlyInAnyOrder(4, passedRun);
   }
 
   @Test

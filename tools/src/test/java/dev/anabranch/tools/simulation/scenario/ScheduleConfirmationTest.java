@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.listRuns;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPatch;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
@@ -296,14 +298,6 @@ final class ScheduleConfirmationTest {
         .doesNotContain(InputOutcome.INPUT_OUTCOME_REINJECTED, InputOutcome.INPUT_OUTCOME_DROPPED);
   }
 
-  private static PatchScheduleRequest createPatch(SchedulePatch.Builder patch) {
-    return PatchScheduleRequest.newBuilder()
-        .setNamespace(Scenario.NAMESPACE)
-        .setScheduleId(SCHEDULE_ID)
-        .setRequestId("patch")
-        .setPatch(patch)
-        .build();
-  }
 
   private void sendUnacknowledged(PatchScheduleRequest patch) {
     assertThatThrownBy(() -> east.callOnce(WorkflowServiceGrpc.getPatchScheduleMethod(), patch))

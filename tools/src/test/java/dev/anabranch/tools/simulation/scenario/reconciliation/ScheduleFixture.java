@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -14,7 +15,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 
-/** One schedule whose starts are stranded at east. */
+/** One schedule whose starts do not reach central. */
 abstract class ScheduleFixture extends PaymentFixture {
   private static final String SCHEDULE_ID = "nightly";
 
@@ -22,7 +23,7 @@ abstract class ScheduleFixture extends PaymentFixture {
     super(OPTIONS, formatVersion);
   }
 
-  /** Replicates a schedule whose workflow runs one step and stays open, then holds replication. */
+  /** Replicates a schedule whose workflow runs one step and stays open, then holds replication to central. */
   void createSchedule(Duration interval, ScheduleOverlapPolicy policy) {
     Schedule.Builder schedule = Schedule.newBuilder();
     schedule
@@ -50,7 +51,7 @@ abstract class ScheduleFixture extends PaymentFixture {
                 .setSchedule(schedule)
                 .build());
     scenario.awaitReplication();
-    east.holdReplication();
+    DeclaredLoss.holdReplicationTo(scenario, "central");
     east.startWorker();
     central.startWorker();
   }
@@ -67,8 +68,4 @@ abstract class ScheduleFixture extends PaymentFixture {
                 .build());
   }
 
-  void waitForReconciliation() {
-    scenario.healFaults();
-    scenario.runFor(Duration.ofSeconds(10));
-  }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +8,6 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.schedule.v1.SchedulePatch;
@@ -29,15 +29,14 @@ class ScheduledStepsTest extends ScheduleFixture {
   @EnumSource(names = {"SCHEDULE_OVERLAP_POLICY_SKIP", "SCHEDULE_OVERLAP_POLICY_ALLOW_ALL"})
   void stepOfATriggerThatIsSentToBothSitesIsPossiblyRepeated(ScheduleOverlapPolicy policy) {
     createSchedule(Duration.ofDays(365), policy);
-    for (SimulatedSite site : List.of(east, central)) {
-      site.getClient().failOverByForce();
-      patchSchedule(
-          site,
-          SchedulePatch.newBuilder()
-              .setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance()));
-      scenario.runFor(Duration.ofSeconds(3));
-    }
-    waitForReconciliation();
+    var trigger = SchedulePatch.newBuilder().setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance());
+    patchSchedule(east, trigger);
+    scenario.runFor(Duration.ofSeconds(3));
+    DeclaredLoss.declareOtherSitesLost(scenario, "central");
+    patchSchedule(central, trigger);
+    scenario.runFor(Duration.ofSeconds(3));
+
+DeclaredLoss.returnLostSites(scenario);
 
     List<RepeatedStep> steps = listRepeatedSteps(west);
     assertThat(steps)
@@ -55,9 +54,9 @@ class ScheduledStepsTest extends ScheduleFixture {
   void stepOfASkippedTimeIsNotMatchedWithThatOfALaterTime() {
     createSchedule(Duration.ofMinutes(1), SCHEDULE_OVERLAP_POLICY_SKIP);
     scenario.runFor(Duration.ofSeconds(90));
-    central.getClient().failOverByForce();
+    DeclaredLoss.declareOtherSitesLost(scenario, "central");
     scenario.runFor(Duration.ofSeconds(40));
-    waitForReconciliation();
+    DeclaredLoss.returnLostSites(scenario);
 
     assertThat(west.getClient().listRuns())
         .map(WorkflowExecutionInfo::getStatus)
