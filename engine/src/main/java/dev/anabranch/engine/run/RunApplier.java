@@ -65,6 +65,9 @@ public final class RunApplier {
           .setReinjectedEventCount(state.getRunOrBuilder().getReinjectedEventCount())
           .setReinjectedBytes(state.getRunOrBuilder().getReinjectedBytes());
     }
+    if (started.getLineage().getRunIndex() > 0 || !started.getBaseRunId().isEmpty()) {
+      Runs.findChainStart(state.getRunOrBuilder()).ifPresent(run::setChainStart);
+    }
     if (started.getLineage().getRunIndex() > 0) {
       run.addAllTerminatedOrphanIds(state.getRunOrBuilder().getTerminatedOrphanIdsList());
       run.setContinuesScheduledRun(ChainOrigins.isScheduledChain(state.getRun()));

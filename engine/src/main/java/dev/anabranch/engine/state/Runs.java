@@ -1,5 +1,8 @@
 package dev.anabranch.engine.state;
 
+import java.util.Optional;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.ChainStart;
 import static io.temporal.api.enums.v1.TaskQueueKind.TASK_QUEUE_KIND_NORMAL;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
@@ -40,6 +43,20 @@ public final class Runs {
   /** Returns the ID of the first run of the chain that {@code run} belongs to. */
   public static String getFirstRunId(RunStateOrBuilder run) {
     return run.getStart().getFirstExecutionRunId();
+  }
+
+  /** Returns the start of the chain of {@code run}, unless only its first run has that. */
+  public static Optional<ChainStart> findChainStart(RunStateOrBuilder run) {
+    ChainStart start =
+        run.hasChainStart()
+            ? run.getChainStart()
+            : ChainStart.newBuilder().setRunId(run.getRunId()).setTransitionId(run.getFirstTransitionId()).setTimeMillis(run.getStartTimeMillis()).build();
+    return Optional.of(start).filter(each -> each.getRunId().equals(getFirstRunId(run)));
+  }
+
+  /** Returns a value that changes when the chain of the current {@code run} ends or is replaced. */
+  public static String getChainToken(RunState run) {
+    return getFirstRunId(run) + "/" + isOpen(run);
   }
 
   /** Returns the workflow ID of the root execution of {@code run}, which has {@code workflowId}. */

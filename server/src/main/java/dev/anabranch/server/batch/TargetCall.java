@@ -1,5 +1,6 @@
 package dev.anabranch.server.batch;
 
+import dev.anabranch.server.frontend.ServerCallOptions;
 import static io.temporal.api.enums.v1.ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -53,17 +54,17 @@ record TargetCall(
     }
     if (isStop && status.getMayBeOpened()) {
       // A stop without a run ID leaves a marker, so that no earlier request opens a run.
-      return callWorkflow(target);
+      return callWorkflow(target, status);
     }
     if (status.getMayArrive()) {
       return completedFuture(Outcome.DEFERRED);
     }
-    // A reset would terminate the open run, which the query did not select.
-    boolean endsOtherRun =
+    // A reset would terminate a run that the query did not select, or undo a termination.
+    boolean isObsolete =
         status.getIsReplaced()
             && batch.hasResetOperation()
             && !batch.getVisibilityQuery().isEmpty();
-    return status.hasRun() && !endsOtherRun ? callWorkflow(status.getRun()) : confirmAbsence();
+    return status.hasRun() && !isObsolete ? callWorkflow(status.getRun(), status) : confirmAbsence();
   }
 
   /** An earlier call can have ended the run, without a confirmation. */
@@ -74,11 +75,11 @@ record TargetCall(
         .thenApply(_ -> Outcome.COMPLETED);
   }
 
-  private CompletableFuture<Outcome> callWorkflow(BatchTarget run) {
+  private CompletableFuture<Outcome> callWorkflow(BatchTarget run, TargetStatus status) {
     return resolveRequestId()
         .thenCompose(
             requestId ->
-                new BatchOperations(calls.withCallId(requestId), job.definition().getBatch())
+                new BatchOperations(calls.withOptions(new ServerCallOptions(requestId, status.getChainToken())), job.definition().getBatch())
                     .applyToTarget(run, requestId)
                     .thenApply(_ -> Outcome.COMPLETED));
   }

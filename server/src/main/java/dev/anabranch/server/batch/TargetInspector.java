@@ -1,5 +1,7 @@
 package dev.anabranch.server.batch;
 
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import dev.anabranch.protocol.state.ChainStart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.transport.PeerMethod;
@@ -81,7 +83,7 @@ final class TargetInspector {
     boolean canTailWin = Runs.isOpen(current) ? update.canTailWin() : update.isWorkflowUnknown();
     boolean hasOpenLagWindow =
         call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
-    TargetStatus.Builder status = TargetStatus.newBuilder();
+    TargetStatus.Builder status = TargetStatus.newBuilder().setChainToken(Runs.getChainToken(current));
     if (!namesRun && !Runs.isOpen(current)) {
       status
           .setMayArrive(canTailWin || update.mayHavePendingInputs())
@@ -106,30 +108,33 @@ final class TargetInspector {
                       || Times.toMillis(run.getCloseEvent().getEventTime())
                           > request.getMaxStartTimeMillis();
               status
-                  .setIsReplaced(wasOpen && Runs.isOpen(current) && !isChainOpen)
+                  .setIsReplaced((wasOpen && Runs.isOpen(current) && !isChainOpen) || (target.getIsOpen() && current.getStatus() == WORKFLOW_EXECUTION_STATUS_TERMINATED))
                   .getRunBuilder()
                   .setExecution(Runs.toExecution(call.getKey().workflowId(), run.getRunId()))
                   .setFirstRunId(Runs.getFirstRunId(run))
                   .setIsOpen(namesRun ? target.getIsOpen() : Runs.isOpen(run));
-              return findRun(call, run, Runs.getFirstRunId(run))
-                  .thenAccept(
-                      first -> first.ifPresent(each -> addChainStart(call, request, each, status)))
+              return findChainStart(call, run).thenAccept(start -> start.ifPresent(each -> addChainStart(call, request, each, status)))
                   .thenApply(_ -> status.build());
             });
+  }
+
+  private static CompletableFuture<Optional<ChainStart>> findChainStart(LeaderCall call, RunState run) {
+    Optional<ChainStart> start = Runs.findChainStart(run);
+    return start.isPresent() ? completedFuture(start) : findRun(call, run, Runs.getFirstRunId(run)).thenApply(first -> first.flatMap(Runs::findChainStart));
   }
 
   private static void addChainStart(
       LeaderCall call,
       InspectTargetRequest request,
-      RunState firstRun,
+      ChainStart start,
       TargetStatus.Builder status) {
-    TransitionId startId = firstRun.getFirstTransitionId();
+    TransitionId startId = start.getTransitionId();
     Watermark windowStart =
         call.getPartition()
             .getLagWindows()
             .getWindowStart(call.getKey().namespaceId(), startId.getFailoverVersion());
     status
-        .setIsLaterChain(firstRun.getStartTimeMillis() > request.getMaxStartTimeMillis())
+        .setIsLaterChain(start.getTimeMillis() > request.getMaxStartTimeMillis())
         .setHasStrandedStart(
             request.getAwaitedVersionsList().contains(startId.getFailoverVersion())
                 && startId.getOriginSequence() > windowStart.getSequence());

@@ -39,7 +39,7 @@ public final class CallContext {
   private volatile @Nullable Runnable discardHandler;
   private volatile boolean isLongPoll;
   private volatile boolean isServerCall;
-  private volatile String callId = "";
+  private volatile ServerCallOptions serverOptions = ServerCallOptions.NONE;
   private volatile Supplier<CompletableFuture<Void>> clientProbe =
       () -> CompletableFuture.completedFuture(null);
 
@@ -148,17 +148,14 @@ public final class CallContext {
     return clientProbe.get();
   }
 
-  /**
-   * Records that a schedule or a batch operation makes the call. Repetitions have the same {@code
-   * serverCallId}, unless it is empty.
-   */
-  public void markServerCall(String serverCallId) {
+  /** Records that a schedule or a batch operation makes the call. */
+  public void markServerCall(ServerCallOptions options) {
     isServerCall = true;
-    callId = serverCallId;
+    serverOptions = options;
   }
 
-  String getCallId() {
-    return callId;
+  ServerCallOptions getServerOptions() {
+    return serverOptions;
   }
 
   boolean isServerCall() {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.job;
 
+import dev.anabranch.server.frontend.ServerCallOptions;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
@@ -33,23 +34,23 @@ public final class ServerCalls {
   private final ApiDispatcher api;
   private final NodeClock clock;
   private final NamespaceDirectory directory;
-  private final String callId;
+  private final ServerCallOptions options;
 
   public ServerCalls(ApiDispatcher api, NodeClock clock, NamespaceDirectory directory) {
-    this(api, clock, directory, /* callId= */ "");
+    this(api, clock, directory, ServerCallOptions.NONE);
   }
 
   private ServerCalls(
-      ApiDispatcher api, NodeClock clock, NamespaceDirectory directory, String callId) {
+      ApiDispatcher api, NodeClock clock, NamespaceDirectory directory, ServerCallOptions options) {
     this.api = api;
     this.clock = clock;
     this.directory = directory;
-    this.callId = callId;
+    this.options = options;
   }
 
-  /** Returns calls that a workflow applies once, even if their request has no ID. */
-  public ServerCalls withCallId(String newCallId) {
-    return new ServerCalls(api, clock, directory, newCallId);
+  
+  public ServerCalls withOptions(ServerCallOptions newOptions) {
+    return new ServerCalls(api, clock, directory, newOptions);
   }
 
   /** Returns the failure of a call if a retry would fail in the same way, and throws it if not. */
@@ -110,7 +111,7 @@ public final class ServerCalls {
   /** Returns the context of one call of a job. */
   public CallContext createContext() {
     CallContext context = new CallContext(clock, CALL_TIMEOUT, HEADERS);
-    context.markServerCall(callId);
+    context.markServerCall(options);
     return context;
   }
 }

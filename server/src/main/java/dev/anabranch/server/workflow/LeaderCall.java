@@ -1,5 +1,7 @@
 package dev.anabranch.server.workflow;
 
+import dev.anabranch.protocol.ApiException;
+import com.google.rpc.Code;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
@@ -99,8 +101,9 @@ public final class LeaderCall {
       List<String> inputIds, Function<WorkflowTransaction, R> handler) {
     Function<WorkflowTransaction, R> limitedHandler =
         update -> {
-          R result = handler.apply(update);
-          StateSizeLimit.checkGrowth(update.getDecision());
+          requireExpectedChain(update.getDecision());
+ R result = handler.apply(update);
+ StateSizeLimit.checkGrowth(update.getDecision());
           return result;
         };
     return request.updateWorkflow(
@@ -206,6 +209,13 @@ public final class LeaderCall {
    */
   boolean hasStayedWritable() {
     return initialVersion.isPresent() && initialVersion.equals(findWritableVersion());
+  }
+
+  private void requireExpectedChain(Decision decision) {
+    String token = call.getExpectedChainToken();
+    if (!token.isEmpty() && !token.equals(Runs.getChainToken(decision.getRun()))) {
+      throw new ApiException(Code.ABORTED, "Workflow %s has started or ended since the batch read it.".formatted(key.workflowId()));
+    }
   }
 
   private OptionalLong findWritableVersion() {

@@ -120,7 +120,8 @@ public final class WorkflowEndpoint {
       BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
     Q request = method.parseRequest(envelope);
     RequestPolicy policy = method.policySelector().apply(request);
-    boolean isWrite = method.kind() == CallKind.CLIENT_WRITE;
+    boolean canTargetBeStranded = policy.canTargetBeStranded();
+ boolean isWrite = method.kind() == CallKind.CLIENT_WRITE;
     if (isWrite && envelope.getIsServerCall()) {
       // A job records the reply, and never repeats the call.
       policy = policy.withDurability(RequestDurability.CONFIRMED);
@@ -148,7 +149,7 @@ public final class WorkflowEndpoint {
       response =
           operation
               .get()
-              .exceptionallyCompose(failure -> LagWindowErrors.explainReadFailure(call, failure))
+              .exceptionallyCompose(failure -> canTargetBeStranded ? LagWindowErrors.explainReadFailure(call, failure) : CompletableFuture.failedFuture(failure))
               .thenCompose(result -> branchVerifier.verifyResponse(call, result));
     }
     return response.thenCompose(call::buildReply).exceptionallyCompose(call::handleFailure);

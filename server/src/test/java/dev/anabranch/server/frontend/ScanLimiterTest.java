@@ -91,7 +91,7 @@ class ScanLimiterTest {
 
   private CompletableFuture<ListWorkflowExecutionsResponse> listAsServer() {
     CallContext context = createContext();
-    context.markServerCall("");
+    context.markServerCall(ServerCallOptions.NONE);
     return dispatcher.callAsServer(
         WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
         ListWorkflowExecutionsRequest.getDefaultInstance(),
