@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import java.util.SplittableRandom;
+import com.google.protobuf.ByteString;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,21 +33,30 @@ import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefini
 
 /** Jobs wait for a lagging standby, but neither stop nor delay the jobs of another namespace. */
 final class JobLagTest {
-  private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
+  private static final int SIGNALS_PER_SECOND = 10;
+ private static final int SIGNAL_BYTES = 10_000;
+
+ private final SplittableRandom random = new SplittableRandom(1);
+ private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
   private final ScenarioClient east = scenario.getSite("east").getClient();
 
+  /** The signals arrive as fast as the link carries them, after a backlog of {@code lagSeconds}. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 8})
+  @ValueSource(ints = {3, 8, 20})
   void scheduleAndBatchProceedUnderConstantLag(int lagSeconds) {
-    List.of("a", "b", "c").forEach(east::startWorkflow);
-    startBatch(east, createSignalRequest().setMaxOperationsPerSecond(0.2f));
+    List.of("a", "b").forEach(east::startWorkflow);
+    startBatch(east, createSignalRequest().setMaxOperationsPerSecond(0.1f));
     createSchedule(scenario, limitActions(createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL), 20));
+    east.startWorkflow("load");
+    scenario.getNetwork().limitBandwidth(Route.matchSite("east"), SIGNALS_PER_SECOND * SIGNAL_BYTES);
 
-    scenario.getNetwork().delayFrames(Route.matchReplication().and(route -> route.source().site().equals("east")), Duration.ofSeconds(lagSeconds));
-    scenario.runFor(Duration.ofMinutes(2));
+    sendSignals(lagSeconds * SIGNALS_PER_SECOND, Duration.ofMillis(1));
+    sendSignals(180 * SIGNALS_PER_SECOND, Duration.ofSeconds(1).dividedBy(SIGNALS_PER_SECOND));
 
     assertThat(describeSchedule(east).getInfo().getActionCount()).isEqualTo(20);
     assertThat(describeBatch(east).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(getLoadEventCount(east) - getLoadEventCount(scenario.getSite("central").getClient()))
+        .isGreaterThanOrEqualTo((long) lagSeconds * SIGNALS_PER_SECOND);
   }
 
   @Test
@@ -93,6 +104,21 @@ final class JobLagTest {
     scenario.runFor(Duration.ofSeconds(10));
 
     assertThat(scenario.createClient("east", "local").listRuns()).hasSize(1);
+  }
+
+  private void sendSignals(int signalCount, Duration interval) {
+    for (int index = 0; index < signalCount; index++) {
+      byte[] payload = new byte[SIGNAL_BYTES];
+      random.nextBytes(payload);
+      var signal = scenario.getRequests().createSignal("load", "document").toBuilder();
+      signal.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(payload));
+      east.getChannel().sendCallWithRetries(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal.build());
+      scenario.runFor(interval);
+    }
+  }
+
+  private static long getLoadEventCount(ScenarioClient client) {
+    return client.describeRun("load", "").getWorkflowExecutionInfo().getHistoryLength();
   }
 
   private void createFrequentSchedule(RequestFactory requests, String scheduleId) {
