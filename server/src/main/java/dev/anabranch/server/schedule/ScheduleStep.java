@@ -91,9 +91,10 @@ record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) impl
     }
     // An earlier release has suspended them.
     Orphans.terminateOrphans(decision, _ -> true);
-    schedule.bufferDueActions(decision.getTimeMillis());
-    boolean isNew = schedule.getProgress().getStartingActionsCount() == 0;
+    // A repeated start must not wait for the confirmation of later times.
+ boolean isNew = schedule.getProgress().getStartingActionsCount() == 0;
     if (isNew) {
+ schedule.bufferDueActions(decision.getTimeMillis());
       ScheduleActions.selectStarts(schedule);
       for (ScheduledAction.Builder action :
           schedule.getProgress().getStartingActionsBuilderList()) {
