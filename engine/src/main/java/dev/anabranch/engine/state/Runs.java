@@ -1,15 +1,15 @@
 package dev.anabranch.engine.state;
 
-import java.util.Optional;
-import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.state.ChainStart;
 import static io.temporal.api.enums.v1.TaskQueueKind.TASK_QUEUE_KIND_NORMAL;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
+import dev.anabranch.protocol.state.ChainStart;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,11 @@ public final class Runs {
     ChainStart start =
         run.hasChainStart()
             ? run.getChainStart()
-            : ChainStart.newBuilder().setRunId(run.getRunId()).setTransitionId(run.getFirstTransitionId()).setTimeMillis(run.getStartTimeMillis()).build();
+            : ChainStart.newBuilder()
+                .setRunId(run.getRunId())
+                .setTransitionId(run.getFirstTransitionId())
+                .setTimeMillis(run.getStartTimeMillis())
+                .build();
     return Optional.of(start).filter(each -> each.getRunId().equals(getFirstRunId(run)));
   }
 

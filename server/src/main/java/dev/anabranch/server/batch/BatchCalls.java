@@ -45,7 +45,8 @@ public final class BatchCalls {
   private static final WorkflowMethod<DescribeBatchOperationRequest, DescribeBatchOperationResponse>
       DESCRIBE =
           WorkflowMethod.forGrpcMethod(
-              WorkflowServiceGrpc.getDescribeBatchOperationMethod(), CallKind.FORWARDED_READ).withPolicy(_ -> RequestPolicy.JOB_READ);
+                  WorkflowServiceGrpc.getDescribeBatchOperationMethod(), CallKind.FORWARDED_READ)
+              .withPolicy(_ -> RequestPolicy.JOB_READ);
 
   private final WorkflowRouter router;
   private final ServerCalls calls;

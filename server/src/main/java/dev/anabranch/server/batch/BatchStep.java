@@ -43,7 +43,8 @@ record BatchStep(
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchStep.class);
 
   private static final double DEFAULT_OPERATIONS_PER_SECOND = 200;
-  private static final int MAX_PAGE_SIZE = 100;
+  private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int MAX_PAGE_SIZE = 500;
 
   /** Each step stores the list of pending runs twice. */
   private static final int MAX_PENDING_COUNT = 1_000;
@@ -192,8 +193,10 @@ record BatchStep(
     return progress.getCompletedCount() + progress.getFailedCount();
   }
 
+  /** A high rate needs larger pages, because each one takes two round trips. */
   private static int getPageSize(StartBatchOperationRequest batch) {
-    return Math.clamp((long) getRate(batch), 1, MAX_PAGE_SIZE);
+    long rate = (long) getRate(batch);
+    return Math.clamp(rate, 1, Math.clamp(rate / 2, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE));
   }
 
   private static double getRate(StartBatchOperationRequest batch) {

@@ -1,6 +1,5 @@
 package dev.anabranch.server.batch;
 
-import dev.anabranch.server.frontend.ServerCallOptions;
 import static io.temporal.api.enums.v1.ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +10,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.protocol.job.TargetStatus;
+import dev.anabranch.server.frontend.ServerCallOptions;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobIntents;
 import dev.anabranch.server.job.ServerCalls;
@@ -64,7 +64,9 @@ record TargetCall(
         status.getIsReplaced()
             && batch.hasResetOperation()
             && !batch.getVisibilityQuery().isEmpty();
-    return status.hasRun() && !isObsolete ? callWorkflow(status.getRun(), status) : confirmAbsence();
+    return status.hasRun() && !isObsolete
+        ? callWorkflow(status.getRun(), status)
+        : confirmAbsence();
   }
 
   /** An earlier call can have ended the run, without a confirmation. */
@@ -79,7 +81,9 @@ record TargetCall(
     return resolveRequestId()
         .thenCompose(
             requestId ->
-                new BatchOperations(calls.withOptions(new ServerCallOptions(requestId, status.getChainToken())), job.definition().getBatch())
+                new BatchOperations(
+                        calls.withOptions(new ServerCallOptions(requestId, status.getChainToken())),
+                        job.definition().getBatch())
                     .applyToTarget(run, requestId)
                     .thenApply(_ -> Outcome.COMPLETED));
   }

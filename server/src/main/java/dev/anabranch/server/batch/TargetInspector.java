@@ -1,7 +1,6 @@
 package dev.anabranch.server.batch;
 
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
-import dev.anabranch.protocol.state.ChainStart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.transport.PeerMethod;
@@ -18,6 +17,7 @@ import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.protocol.job.InspectTargetRequest;
 import dev.anabranch.protocol.job.TargetStatus;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.protocol.state.ChainStart;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
@@ -83,7 +83,8 @@ final class TargetInspector {
     boolean canTailWin = Runs.isOpen(current) ? update.canTailWin() : update.isWorkflowUnknown();
     boolean hasOpenLagWindow =
         call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
-    TargetStatus.Builder status = TargetStatus.newBuilder().setChainToken(Runs.getChainToken(current));
+    TargetStatus.Builder status =
+        TargetStatus.newBuilder().setChainToken(Runs.getChainToken(current));
     if (!namesRun && !Runs.isOpen(current)) {
       status
           .setMayArrive(canTailWin || update.mayHavePendingInputs())
@@ -108,19 +109,28 @@ final class TargetInspector {
                       || Times.toMillis(run.getCloseEvent().getEventTime())
                           > request.getMaxStartTimeMillis();
               status
-                  .setIsReplaced((wasOpen && Runs.isOpen(current) && !isChainOpen) || (target.getIsOpen() && current.getStatus() == WORKFLOW_EXECUTION_STATUS_TERMINATED))
+                  .setIsReplaced(
+                      (wasOpen && Runs.isOpen(current) && !isChainOpen)
+                          || (target.getIsOpen()
+                              && current.getStatus() == WORKFLOW_EXECUTION_STATUS_TERMINATED))
                   .getRunBuilder()
                   .setExecution(Runs.toExecution(call.getKey().workflowId(), run.getRunId()))
                   .setFirstRunId(Runs.getFirstRunId(run))
                   .setIsOpen(namesRun ? target.getIsOpen() : Runs.isOpen(run));
-              return findChainStart(call, run).thenAccept(start -> start.ifPresent(each -> addChainStart(call, request, each, status)))
+              return findChainStart(call, run)
+                  .thenAccept(
+                      start -> start.ifPresent(each -> addChainStart(call, request, each, status)))
                   .thenApply(_ -> status.build());
             });
   }
 
-  private static CompletableFuture<Optional<ChainStart>> findChainStart(LeaderCall call, RunState run) {
+  private static CompletableFuture<Optional<ChainStart>> findChainStart(
+      LeaderCall call, RunState run) {
     Optional<ChainStart> start = Runs.findChainStart(run);
-    return start.isPresent() ? completedFuture(start) : findRun(call, run, Runs.getFirstRunId(run)).thenApply(first -> first.flatMap(Runs::findChainStart));
+    return start.isPresent()
+        ? completedFuture(start)
+        : findRun(call, run, Runs.getFirstRunId(run))
+            .thenApply(first -> first.flatMap(Runs::findChainStart));
   }
 
   private static void addChainStart(

@@ -1,6 +1,5 @@
 package dev.anabranch.server.frontend;
 
-
 /**
  * What a schedule or a batch operation adds to a client's request.
  *

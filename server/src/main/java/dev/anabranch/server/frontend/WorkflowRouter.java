@@ -258,7 +258,8 @@ public final class WorkflowRouter {
               .setWorkflowId(key.workflowId())
               .setRequiresWritable(
                   method.kind() == CallKind.FORWARDED_READ && forwardsWrites(key, context))
-              .setCallId(ensureRequestId(context.getServerOptions().callId())).setExpectedChainToken(context.getServerOptions().expectedChainToken())
+              .setCallId(ensureRequestId(context.getServerOptions().callId()))
+              .setExpectedChainToken(context.getServerOptions().expectedChainToken())
               .setProbedRefusalId(0)
               .setArrivalFailoverVersion(
                   siteSelector.getNamespace(key.namespaceId()).getFailoverVersion())

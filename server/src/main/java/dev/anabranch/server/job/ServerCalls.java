@@ -1,6 +1,5 @@
 package dev.anabranch.server.job;
 
-import dev.anabranch.server.frontend.ServerCallOptions;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
@@ -9,6 +8,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.server.frontend.ServerCallOptions;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -48,7 +48,6 @@ public final class ServerCalls {
     this.options = options;
   }
 
-  
   public ServerCalls withOptions(ServerCallOptions newOptions) {
     return new ServerCalls(api, clock, directory, newOptions);
   }

@@ -26,7 +26,8 @@ public record RequestPolicy(
       new RequestPolicy(
           RequestDurability.CONFIRMED, RunSelector.CURRENT_RUN, StopKind.NONE, "", false);
 
-  public static final RequestPolicy JOB_READ = JOB_CHANGE.withDurability(RequestDurability.SINGLE_SITE);
+  public static final RequestPolicy JOB_READ =
+      JOB_CHANGE.withDurability(RequestDurability.SINGLE_SITE);
 
   /** Whether the request ends its target, and therefore writes a stop marker. */
   public enum StopKind {

@@ -65,12 +65,14 @@ public final class ScheduleCalls {
           .withPolicy(_ -> RequestPolicy.JOB_CHANGE);
   private static final WorkflowMethod<DescribeScheduleRequest, DescribeScheduleResponse> DESCRIBE =
       WorkflowMethod.forGrpcMethod(
-          WorkflowServiceGrpc.getDescribeScheduleMethod(), CallKind.FORWARDED_READ).withPolicy(_ -> RequestPolicy.JOB_READ);
+              WorkflowServiceGrpc.getDescribeScheduleMethod(), CallKind.FORWARDED_READ)
+          .withPolicy(_ -> RequestPolicy.JOB_READ);
   private static final WorkflowMethod<
           ListScheduleMatchingTimesRequest, ListScheduleMatchingTimesResponse>
       LIST_TIMES =
           WorkflowMethod.forGrpcMethod(
-              WorkflowServiceGrpc.getListScheduleMatchingTimesMethod(), CallKind.FORWARDED_READ).withPolicy(_ -> RequestPolicy.JOB_READ);
+                  WorkflowServiceGrpc.getListScheduleMatchingTimesMethod(), CallKind.FORWARDED_READ)
+              .withPolicy(_ -> RequestPolicy.JOB_READ);
 
   private final NamespaceDirectory directory;
   private final WorkflowRouter router;

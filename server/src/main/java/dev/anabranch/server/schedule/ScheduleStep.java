@@ -92,9 +92,9 @@ record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) impl
     // An earlier release has suspended them.
     Orphans.terminateOrphans(decision, _ -> true);
     // A repeated start must not wait for the confirmation of later times.
- boolean isNew = schedule.getProgress().getStartingActionsCount() == 0;
+    boolean isNew = schedule.getProgress().getStartingActionsCount() == 0;
     if (isNew) {
- schedule.bufferDueActions(decision.getTimeMillis());
+      schedule.bufferDueActions(decision.getTimeMillis());
       ScheduleActions.selectStarts(schedule);
       for (ScheduledAction.Builder action :
           schedule.getProgress().getStartingActionsBuilderList()) {

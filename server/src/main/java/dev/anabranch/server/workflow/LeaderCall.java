@@ -1,11 +1,10 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.ApiException;
-import com.google.rpc.Code;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.request.RequestReceipts;
@@ -13,6 +12,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -102,8 +102,8 @@ public final class LeaderCall {
     Function<WorkflowTransaction, R> limitedHandler =
         update -> {
           requireExpectedChain(update.getDecision());
- R result = handler.apply(update);
- StateSizeLimit.checkGrowth(update.getDecision());
+          R result = handler.apply(update);
+          StateSizeLimit.checkGrowth(update.getDecision());
           return result;
         };
     return request.updateWorkflow(
@@ -214,7 +214,9 @@ public final class LeaderCall {
   private void requireExpectedChain(Decision decision) {
     String token = call.getExpectedChainToken();
     if (!token.isEmpty() && !token.equals(Runs.getChainToken(decision.getRun()))) {
-      throw new ApiException(Code.ABORTED, "Workflow %s has started or ended since the batch read it.".formatted(key.workflowId()));
+      throw new ApiException(
+          Code.ABORTED,
+          "Workflow %s has started or ended since the batch read it.".formatted(key.workflowId()));
     }
   }
 

@@ -121,7 +121,7 @@ public final class WorkflowEndpoint {
     Q request = method.parseRequest(envelope);
     RequestPolicy policy = method.policySelector().apply(request);
     boolean canTargetBeStranded = policy.canTargetBeStranded();
- boolean isWrite = method.kind() == CallKind.CLIENT_WRITE;
+    boolean isWrite = method.kind() == CallKind.CLIENT_WRITE;
     if (isWrite && envelope.getIsServerCall()) {
       // A job records the reply, and never repeats the call.
       policy = policy.withDurability(RequestDurability.CONFIRMED);
@@ -149,7 +149,11 @@ public final class WorkflowEndpoint {
       response =
           operation
               .get()
-              .exceptionallyCompose(failure -> canTargetBeStranded ? LagWindowErrors.explainReadFailure(call, failure) : CompletableFuture.failedFuture(failure))
+              .exceptionallyCompose(
+                  failure ->
+                      canTargetBeStranded
+                          ? LagWindowErrors.explainReadFailure(call, failure)
+                          : CompletableFuture.failedFuture(failure))
               .thenCompose(result -> branchVerifier.verifyResponse(call, result));
     }
     return response.thenCompose(call::buildReply).exceptionallyCompose(call::handleFailure);

@@ -1,12 +1,12 @@
 package dev.anabranch.server.schedule;
 
-import org.junit.jupiter.api.Test;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.job.JobDefinition;
 import dev.anabranch.protocol.job.JobProgress;
 import dev.anabranch.server.job.Job;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,7 +20,8 @@ final class ScheduleActionsTest {
 
     ScheduleEditor schedule = new ScheduleEditor(new Job(definition.build(), progress.build()));
 
-    assertThat(schedule.getDefinition().getSchedule().getState().getRemainingActions()).isEqualTo(2);
+    assertThat(schedule.getDefinition().getSchedule().getState().getRemainingActions())
+        .isEqualTo(2);
     assertThat(schedule.getProgress().getReservedActionCount()).isZero();
   }
 

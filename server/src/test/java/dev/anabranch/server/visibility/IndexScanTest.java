@@ -1,8 +1,5 @@
 package dev.anabranch.server.visibility;
 
-import dev.anabranch.protocol.visibility.SortOrder;
-import dev.anabranch.protocol.visibility.ListPageToken;
-import com.google.protobuf.ByteString;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_BOOL;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_DATETIME;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_DOUBLE;
@@ -16,12 +13,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.visibility.ListPageToken;
 import dev.anabranch.protocol.visibility.ListedRun;
 import dev.anabranch.protocol.visibility.ScanRequest;
+import dev.anabranch.protocol.visibility.SortOrder;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.enums.v1.IndexedValueType;
@@ -130,11 +130,20 @@ final class IndexScanTest {
 
   @ParameterizedTest
   @CsvSource({"false, false, 6", "false, true, 2", "true, false, 2", "true, true, 6"})
-  void tokenOfAnEarlierBatchCoversTheRunsUpToItsCursor(boolean byCloseTime, boolean isAscending, int passedRun) {
-    var order = SortOrder.newBuilder().setByCloseTime(byCloseTime).setAscending(isAscending).build();
-    ByteString token = ListPageToken.newBuilder().setOrder(order).setCursor(IndexLayout.getSortKey(createRun(4), order)).build().toByteString();
+  void tokenOfAnEarlierBatchCoversTheRunsUpToItsCursor(
+      boolean byCloseTime, boolean isAscending, int passedRun) {
+    var order =
+        SortOrder.newBuilder().setByCloseTime(byCloseTime).setAscending(isAscending).build();
+    ByteString token =
+        ListPageToken.newBuilder()
+            .setOrder(order)
+            .setCursor(IndexLayout.getSortKey(createRun(4), order))
+            .build()
+            .toByteString();
 
-    assertThat(List.of(2, 4, 6)).filteredOn(run -> ChainLister.precedesPage(createRun(run), token)).containsExactlyInAnyOrder(4, passedRun);
+    assertThat(List.of(2, 4, 6))
+        .filteredOn(run -> ChainLister.precedesPage(createRun(run), token))
+        .containsExactlyInAnyOrder(4, passedRun);
   }
 
   @Test

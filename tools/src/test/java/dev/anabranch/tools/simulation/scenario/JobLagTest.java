@@ -1,43 +1,44 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import java.util.SplittableRandom;
-import com.google.protobuf.ByteString;
-import dev.anabranch.tools.simulation.environment.Route;
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import org.junit.jupiter.params.ParameterizedTest;
-import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.temporal.api.workflowservice.v1.RegisterNamespaceRequest;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import java.time.Duration;
-import io.temporal.api.schedule.v1.Schedule;
-import com.google.protobuf.util.Durations;
-import io.temporal.api.replication.v1.ClusterReplicationConfig;
-import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
-import io.temporal.api.common.v1.Payloads;
-import java.util.stream.IntStream;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import com.google.protobuf.util.Timestamps;
+import static dev.anabranch.tools.simulation.scenario.BatchSteps.createSignalRequest;
 import static dev.anabranch.tools.simulation.scenario.BatchSteps.describeBatch;
 import static dev.anabranch.tools.simulation.scenario.BatchSteps.startBatch;
-import static dev.anabranch.tools.simulation.scenario.BatchSteps.createSignalRequest;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.listRuns;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.describeSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.limitActions;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
+import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.replication.v1.ClusterReplicationConfig;
+import io.temporal.api.schedule.v1.Schedule;
+import io.temporal.api.workflowservice.v1.RegisterNamespaceRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs wait for a lagging standby, but neither stop nor delay the jobs of another namespace. */
 final class JobLagTest {
   private static final int SIGNALS_PER_SECOND = 10;
- private static final int SIGNAL_BYTES = 10_000;
+  private static final int SIGNAL_BYTES = 10_000;
 
- private final SplittableRandom random = new SplittableRandom(1);
- private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
   private final ScenarioClient east = scenario.getSite("east").getClient();
 
   /** The signals arrive as fast as the link carries them, after a backlog of {@code lagSeconds}. */
@@ -46,9 +47,12 @@ final class JobLagTest {
   void scheduleAndBatchProceedUnderConstantLag(int lagSeconds) {
     List.of("a", "b").forEach(east::startWorkflow);
     startBatch(east, createSignalRequest().setMaxOperationsPerSecond(0.1f));
-    createSchedule(scenario, limitActions(createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL), 20));
+    createSchedule(
+        scenario, limitActions(createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL), 20));
     east.startWorkflow("load");
-    scenario.getNetwork().limitBandwidth(Route.matchSite("east"), SIGNALS_PER_SECOND * SIGNAL_BYTES);
+    scenario
+        .getNetwork()
+        .limitBandwidth(Route.matchSite("east"), SIGNALS_PER_SECOND * SIGNAL_BYTES);
 
     sendSignals(lagSeconds * SIGNALS_PER_SECOND, Duration.ofMillis(1));
     sendSignals(180 * SIGNALS_PER_SECOND, Duration.ofSeconds(1).dividedBy(SIGNALS_PER_SECOND));
@@ -92,7 +96,10 @@ final class JobLagTest {
   void waitingSchedulesDoNotDelayAnotherNamespace() {
     east.call(
         WorkflowServiceGrpc.getRegisterNamespaceMethod(),
-        RegisterNamespaceRequest.newBuilder().setNamespace("local").addClusters(ClusterReplicationConfig.newBuilder().setClusterName("east")).build());
+        RegisterNamespaceRequest.newBuilder()
+            .setNamespace("local")
+            .addClusters(ClusterReplicationConfig.newBuilder().setClusterName("east"))
+            .build());
     scenario.runFor(Duration.ofSeconds(15));
     for (int index = 0; index < 40; index++) {
       createFrequentSchedule(scenario.getRequests(), "waiting-" + index);
@@ -112,7 +119,9 @@ final class JobLagTest {
       random.nextBytes(payload);
       var signal = scenario.getRequests().createSignal("load", "document").toBuilder();
       signal.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(payload));
-      east.getChannel().sendCallWithRetries(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal.build());
+      east.getChannel()
+          .sendCallWithRetries(
+              WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal.build());
       scenario.runFor(interval);
     }
   }
@@ -122,6 +131,9 @@ final class JobLagTest {
   }
 
   private void createFrequentSchedule(RequestFactory requests, String scheduleId) {
-    east.call(WorkflowServiceGrpc.getCreateScheduleMethod(), requests.createSchedule(scheduleId, Payloads.getDefaultInstance(), Duration.ofSeconds(2), 100));
+    east.call(
+        WorkflowServiceGrpc.getCreateScheduleMethod(),
+        requests.createSchedule(
+            scheduleId, Payloads.getDefaultInstance(), Duration.ofSeconds(2), 100));
   }
 }

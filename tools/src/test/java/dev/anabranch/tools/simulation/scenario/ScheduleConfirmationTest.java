@@ -1,9 +1,8 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.listRuns;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPatch;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPatch;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
@@ -297,7 +296,6 @@ final class ScheduleConfirmationTest {
         .map(RolledBackInput::getOutcome)
         .doesNotContain(InputOutcome.INPUT_OUTCOME_REINJECTED, InputOutcome.INPUT_OUTCOME_DROPPED);
   }
-
 
   private void sendUnacknowledged(PatchScheduleRequest patch) {
     assertThatThrownBy(() -> east.callOnce(WorkflowServiceGrpc.getPatchScheduleMethod(), patch))

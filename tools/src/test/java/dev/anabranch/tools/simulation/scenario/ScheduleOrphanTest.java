@@ -1,30 +1,32 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import dev.anabranch.protocol.reconciliation.RolledBackInput;
-import io.temporal.api.schedule.v1.SchedulePatch;
-import java.time.Duration;
-import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
-import dev.anabranch.protocol.reconciliation.RollbackRecord;
-import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
-import org.junit.jupiter.params.provider.EnumSource;
-import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import dev.anabranch.protocol.reconciliation.InputOutcome;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
-import java.time.Instant;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.listRuns;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.describeSchedule;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPatch;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.describeSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static org.assertj.core.api.Assertions.assertThat;
 
-/** A declaration loses a confirmed part of a schedule's branch, whose workflow becomes an orphan. */
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
+import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * A declaration loses a confirmed part of a schedule's branch, whose workflow becomes an orphan.
+ */
 final class ScheduleOrphanTest {
   private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1));
   private final ScenarioClient east = scenario.getSite("east").getClient();
@@ -42,7 +44,9 @@ final class ScheduleOrphanTest {
     patchSchedule(west, SchedulePatch.newBuilder().setPause("winner"));
     DeclaredLoss.returnLostSites(scenario);
 
-    assertThat(west.listRuns()).map(WorkflowExecutionInfo::getStatus).containsExactly(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(west.listRuns())
+        .map(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_TERMINATED);
     assertThat(describeSchedule(west).getInfo().getActionCount()).isZero();
     assertThat(west.listRollbacks())
         .flatMap(RollbackRecord::getInputsList)
@@ -65,7 +69,9 @@ final class ScheduleOrphanTest {
     west.call(WorkflowServiceGrpc.getPatchScheduleMethod(), trigger);
     scenario.runFor(Duration.ofSeconds(5));
 
-    assertThat(west.listRuns()).map(WorkflowExecutionInfo::getStatus).containsExactly(WORKFLOW_EXECUTION_STATUS_RUNNING, WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(west.listRuns())
+        .map(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_RUNNING, WORKFLOW_EXECUTION_STATUS_TERMINATED);
     assertThat(describeSchedule(west).getInfo().getRunningWorkflowsList()).hasSize(1);
   }
 }

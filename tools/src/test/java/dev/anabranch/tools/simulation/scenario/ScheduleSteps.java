@@ -97,11 +97,18 @@ final class ScheduleSteps {
 
   /** Returns a request with a fixed ID, for a test that repeats it. */
   static PatchScheduleRequest createPatch(SchedulePatch.Builder patch) {
-    return PatchScheduleRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setScheduleId(SCHEDULE_ID).setRequestId("patch").setPatch(patch).build();
+    return PatchScheduleRequest.newBuilder()
+        .setNamespace(Scenario.NAMESPACE)
+        .setScheduleId(SCHEDULE_ID)
+        .setRequestId("patch")
+        .setPatch(patch)
+        .build();
   }
 
   static void patchSchedule(ScenarioClient client, SchedulePatch.Builder patch) {
-    client.call(WorkflowServiceGrpc.getPatchScheduleMethod(), createPatch(patch).toBuilder().clearRequestId().build());
+    client.call(
+        WorkflowServiceGrpc.getPatchScheduleMethod(),
+        createPatch(patch).toBuilder().clearRequestId().build());
   }
 
   static DescribeScheduleResponse describeSchedule(ScenarioClient client) {

@@ -1,8 +1,8 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -23,7 +23,10 @@ abstract class ScheduleFixture extends PaymentFixture {
     super(OPTIONS, formatVersion);
   }
 
-  /** Replicates a schedule whose workflow runs one step and stays open, then holds replication to central. */
+  /**
+   * Replicates a schedule whose workflow runs one step and stays open, then holds replication to
+   * central.
+   */
   void createSchedule(Duration interval, ScheduleOverlapPolicy policy) {
     Schedule.Builder schedule = Schedule.newBuilder();
     schedule
@@ -67,5 +70,4 @@ abstract class ScheduleFixture extends PaymentFixture {
                 .setPatch(patch)
                 .build());
   }
-
 }

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.schedule.v1.SchedulePatch;
@@ -29,14 +29,16 @@ class ScheduledStepsTest extends ScheduleFixture {
   @EnumSource(names = {"SCHEDULE_OVERLAP_POLICY_SKIP", "SCHEDULE_OVERLAP_POLICY_ALLOW_ALL"})
   void stepOfATriggerThatIsSentToBothSitesIsPossiblyRepeated(ScheduleOverlapPolicy policy) {
     createSchedule(Duration.ofDays(365), policy);
-    var trigger = SchedulePatch.newBuilder().setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance());
+    var trigger =
+        SchedulePatch.newBuilder()
+            .setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance());
     patchSchedule(east, trigger);
     scenario.runFor(Duration.ofSeconds(3));
     DeclaredLoss.declareOtherSitesLost(scenario, "central");
     patchSchedule(central, trigger);
     scenario.runFor(Duration.ofSeconds(3));
 
-DeclaredLoss.returnLostSites(scenario);
+    DeclaredLoss.returnLostSites(scenario);
 
     List<RepeatedStep> steps = listRepeatedSteps(west);
     assertThat(steps)
