@@ -48,7 +48,8 @@ and the validator could reject the update on the winner.
 **A refused start of an unknown workflow gets `UNAVAILABLE`.** The design exempted starts. `startIsNotRefusedForAClosedRunThatTheTailCanHaveDeleted` shows why only accepted ones can be:
 the tail can hold a deletion and the first attempt. `ALREADY_EXISTS` without a claim is then false, and with a claim it rolls back any other stranded start.
 
-**A request that names a closed run is refused at once**, although its workflow ID is unknown. No tail can reopen a run whose close both sites had.
+**A request that names a closed run is refused at once**, although its workflow ID is unknown. No tail can reopen a run whose close its site had.
+The first version required that of only one tail. After two failovers, a signal in the older tail reopened a run for which it had been refused.
 
 ## Cost
 

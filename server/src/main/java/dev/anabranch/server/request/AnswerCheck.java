@@ -15,6 +15,7 @@ import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -132,13 +133,17 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
     decision.claimVersion();
   }
 
-  /** Returns whether the request names a chain that had closed before any stranded tail began. */
+  /** Returns whether the request names a chain that had closed before every stranded tail began. */
   private boolean isNamedCloseFinal() {
     Decision decision = update.getDecision();
+    long tipVersion = decision.getState().getTipId().getFailoverVersion();
+    List<Long> awaitedVersions =
+        partition.getLagWindows().listAwaitedVersions(update.getKey().namespaceId());
     return policy.target().namesRun(decision.getRun())
         && !decision.hasOpenRun()
-        && update.canTailWin()
-        && !update.mayHavePendingInputs();
+        && !update.mayHavePendingInputs()
+        && !awaitedVersions.isEmpty()
+        && tipVersion <= Collections.min(awaitedVersions);
   }
 
   private boolean isWorkflowUnknown() {

@@ -21,6 +21,7 @@ import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
@@ -204,6 +205,26 @@ class ControlOperationTest extends ThreeSiteFixture {
     assertThat(awaitCode(code)).isEqualTo(Code.OK);
     scenario.runFor(Duration.ofMillis(100));
     assertThat(poll).isCompletedWithValueMatching(task -> task.getAttempt() == 1);
+  }
+
+  @Test
+  void strandedSignalOpensNoRunAfterASecondCancellation() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    assertThat(awaitCode(sendOperation(east, Operation.CANCEL, runId))).isEqualTo(Code.OK);
+    east.holdReplication();
+    east.getClient()
+        .call(
+            getSignalWithStartWorkflowExecutionMethod(),
+            requests.createSignalWithStart(WORKFLOW_ID, createScript(), "tracking"));
+    west.getClient().failOverByForce();
+
+    assertThat(awaitCode(sendOperation(west, Operation.CANCEL, runId))).isEqualTo(Code.OK);
+
+    west.startWorker();
+    awaitEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCELED, 1);
+    finishScenario();
+    assertThat(getCurrentRunId(west)).isEqualTo(runId);
+    assertThat(listLateSignalIds(west)).hasSize(1);
   }
 
   @Test

@@ -282,6 +282,31 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   }
 
   @Test
+  void signalThatNamesARunWhichClosedBetweenTwoFailoversIsNotRefused() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    var request =
+        signal.toBuilder()
+            .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId))
+            .build();
+    east.holdReplication();
+    east.getClient().sendSignal(request);
+    central.getClient().failOverByForce();
+    central.startWorker();
+    sendSignal(central, "release");
+    west.getClient().awaitResult(WORKFLOW_ID);
+    central.holdReplication();
+    central.getClient().startWorkflow("other", AWAIT_RELEASE);
+    central.isolate();
+    west.getClient().failOverByForce();
+
+    Code code = awaitCode(getSignalWorkflowExecutionMethod(), request);
+
+    finishScenario();
+    assertThat(getSignals(west)).contains(request.getRequestId());
+    assertThat(code).isIn(Code.OK, Code.UNAVAILABLE);
+  }
+
+  @Test
   void refusalsDoNotWaitOutsideALagWindow() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
