@@ -4,9 +4,10 @@ import static com.google.common.base.Verify.verify;
 import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -16,10 +17,10 @@ import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -27,21 +28,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An acknowledged control operation never rolls back and keeps its result. Each answer must be true
- * of a transition that is on the final winning branch, and that two sites stored by then.
+ * of a transition that is on the final winning branch, and that two sites stored by then. Without a
+ * confirmation quorum, every site must instead list an operation that rolls back as dropped.
  */
 final class ControlOperationInvariant implements Invariant {
   private final WriteLog writes;
-  private final ListMultimap<String, CallRecord> pollsByUpdateId = ArrayListMultimap.create();
+  private final boolean hasQuorum;
 
-  ControlOperationInvariant(WriteLog writes) {
+  ControlOperationInvariant(WriteLog writes, boolean hasQuorum) {
     this.writes = writes;
+    this.hasQuorum = hasQuorum;
   }
 
-  @Override
-  public void observeCall(CallRecord call) {
-    if (call.response() instanceof PollWorkflowExecutionUpdateResponse poll) {
-      pollsByUpdateId.put(poll.getUpdateRef().getUpdateId(), call);
-    }
+  ControlOperationInvariant withoutQuorum() {
+    return new ControlOperationInvariant(writes, /* hasQuorum= */ false);
   }
 
   @Override
@@ -49,7 +49,8 @@ final class ControlOperationInvariant implements Invariant {
     for (TransitionRecord record : transition.getRecords()) {
       InputReceipt input = record.getInput();
       verify(
-          !input.hasOriginId()
+          !hasQuorum
+              || !input.hasOriginId()
               || input.getDisposition() != InputDisposition.INPUT_DISPOSITION_REFUSED
               || InputIds.isBetweenWorkflows(input.getInputId()),
           "%s reports %s as acknowledged and dropped",
@@ -63,14 +64,14 @@ final class ControlOperationInvariant implements Invariant {
     for (WorkflowTree tree : state.trees()) {
       for (ClientWrite write : writes.getWrites(tree)) {
         if (write.isControlOperation()) {
-          writes.listSuccessfulAttempts(write).forEach(call -> checkAnswer(tree, write, call));
-          pollsByUpdateId.get(write.id()).forEach(call -> checkAnswer(tree, write, call));
+          writes.listAnswers(write).forEach(call -> checkAnswer(state, tree, write, call));
         }
       }
     }
   }
 
-  private void checkAnswer(WorkflowTree tree, ClientWrite write, CallRecord call) {
+  private void checkAnswer(
+      FinalState state, WorkflowTree tree, ClientWrite write, CallRecord call) {
     Predicate<StoredTransition> condition = findCondition(tree, write, call);
     if (condition == null) {
       return;
@@ -83,12 +84,38 @@ final class ControlOperationInvariant implements Invariant {
     String answer =
         "%s acknowledged the %s at %s"
             .formatted(call.site(), write, Scheduler.formatTime(call.endNanos()));
+    if (!hasQuorum) {
+      for (FinalState.SiteState site : state.sites()) {
+        verify(
+            effect.isPresent() || isListedAsDropped(site, tree, write),
+            "%s, and %s does not list its rollback as dropped",
+            answer,
+            site.name());
+      }
+      return;
+    }
     verify(effect.isPresent(), "%s, when the winning branch lacked that result", answer);
     verify(
         writes.wasReplicatedBefore(effect.orElseThrow(), call.endNanos()),
         "%s, when no second site stored %s",
         answer,
         effect.orElseThrow());
+  }
+
+  /** An operation without an effect of its own, such as a second cancellation, needs no entry. */
+  private boolean isListedAsDropped(
+      FinalState.SiteState site, WorkflowTree tree, ClientWrite write) {
+    List<TransitionId> effectIds =
+        Lists.transform(writes.listEffects(write), StoredTransition::getId);
+    return effectIds.isEmpty()
+        || site.rollbacks().stream()
+            .filter(rollback -> rollback.getWorkflowId().equals(tree.getWorkflowId()))
+            .flatMap(rollback -> rollback.getInputsList().stream())
+            .filter(input -> input.getOutcome() == InputOutcome.INPUT_OUTCOME_DROPPED)
+            .anyMatch(
+                input ->
+                    effectIds.contains(input.getOriginId())
+                        || input.getInputId().endsWith("/" + write.id()));
   }
 
   /** Returns what the answer of {@code call} states about a transition, or null if nothing. */

@@ -40,6 +40,7 @@ public final class InvariantMonitor implements WorkerListener {
   private final RelayLog relays = new RelayLog();
   private final EventCounter eventCounter = new EventCounter(relays);
   private final List<Invariant> invariants;
+  private final List<Invariant> quorumInvariants = new ArrayList<>();
   private final List<Runnable> commitListeners = new ArrayList<>();
 
   public InvariantMonitor(Scheduler scheduler, List<String> initialSites) {
@@ -142,14 +143,15 @@ public final class InvariantMonitor implements WorkerListener {
   /** Adds the invariants of control operations and refusals, for the calls from now on. */
   public void expectConfirmedControlOperations() {
     WriteLog writes = new WriteLog(sites);
-    invariants.addAll(
+    invariants.add(writes);
+    invariants.add(new ControlOperationInvariant(writes, /* hasQuorum= */ true));
+    quorumInvariants.addAll(
         List.of(
-            writes,
-            new ControlOperationInvariant(writes),
             new FinalRefusalInvariant(writes),
             new StoppedWorkflowInvariant(ledger, writes),
             new DispatchBarrierInvariant(ledger, writes),
             new StrandedStartInvariant(ledger, writes)));
+    invariants.addAll(quorumInvariants);
   }
 
   /** Stops the checks that take a transition for stored at a site that has lost it since. */
@@ -163,6 +165,12 @@ public final class InvariantMonitor implements WorkerListener {
   public void expectLossOfConfirmedHistory() {
     invariants.removeIf(ConfirmedHistoryInvariant.class::isInstance);
     invariants.removeIf(ConfirmedMessageInvariant.class::isInstance);
+    invariants.removeAll(quorumInvariants);
+    invariants.replaceAll(
+        invariant ->
+            invariant instanceof ControlOperationInvariant control
+                ? control.withoutQuorum()
+                : invariant);
   }
 
   /**

@@ -141,6 +141,14 @@ final class WinningBranchDispatchInvariant implements Invariant {
       RespondActivityTaskCompletedRequest request) {
     return start.getTree().getTransitions().stream()
         .filter(transition -> transition.getCommitNanos() < call.startNanos())
+        .filter(transition -> transition.outranks(start))
+        .filter(
+            transition ->
+                transition.getRecords().stream()
+                    .anyMatch(
+                        record ->
+                            getCompletion(record).getScheduledEventId()
+                                == token.getScheduledEventId()))
         .filter(
             transition -> relays.listAnsweringSites(call).stream().anyMatch(transition::isStoredAt))
         .anyMatch(transition -> findResult(transition, start, token, request).isPresent());
@@ -191,7 +199,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
     Predicate<TransitionRecord> startsAttempt =
         record -> record.getActivityAttemptStarted().getScheduledEventId() == scheduledEventId;
     return tip.getBranch().stream()
-        .filter(transition -> transition.descendsFrom(start))
+        .dropWhile(transition -> !transition.equals(start))
         .flatMap(transition -> transition.getRecords().stream())
         .dropWhile(startsAttempt.negate())
         .skip(1)

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -26,6 +27,8 @@ final class WriteLog implements Invariant {
       MultimapBuilder.hashKeys().arrayListValues().build();
   private final SetMultimap<String, ClientWrite> writesByWorkflowId = LinkedHashMultimap.create();
   private final SetMultimap<EffectKey, StoredTransition> effects = LinkedHashMultimap.create();
+
+  private final ListMultimap<String, CallRecord> pollsByUpdateId = ArrayListMultimap.create();
 
   private record EffectKey(String workflowId, String writeId) {}
 
@@ -60,6 +63,9 @@ final class WriteLog implements Invariant {
 
   @Override
   public void observeCall(CallRecord call) {
+    if (call.response() instanceof PollWorkflowExecutionUpdateResponse poll) {
+      pollsByUpdateId.put(poll.getUpdateRef().getUpdateId(), call);
+    }
     ClientWrite write = ClientWrite.findInCall(call);
     if (write != null) {
       attemptsByWrite.put(write, call);
@@ -90,6 +96,13 @@ final class WriteLog implements Invariant {
 
   List<CallRecord> listSuccessfulAttempts(ClientWrite write) {
     return getAttempts(write).stream().filter(attempt -> attempt.error() == null).toList();
+  }
+
+  /** Returns the successful attempts, and the polls for the outcome of an update. */
+  List<CallRecord> listAnswers(ClientWrite write) {
+    return Stream.concat(
+            listSuccessfulAttempts(write).stream(), pollsByUpdateId.get(write.id()).stream())
+        .toList();
   }
 
   /** Returns when the first attempt began. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.store.WorkflowKey;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -94,8 +96,13 @@ public final class WorkflowTree {
 
   /** Returns the IDs of the inputs that only losing branches have. */
   public Set<String> getPendingInputIds() {
-    Set<String> inputIds = collectInputIds(getLosingTransitions());
-    inputIds.removeAll(collectInputIds(getWinningTip().getBranch()));
+    List<StoredTransition> winners = getWinningTip().getBranch();
+    Set<TransitionId> winningIds =
+        winners.stream().map(StoredTransition::getId).collect(Collectors.toSet());
+    // A losing branch can record the loss of a reset that has won since. A reset has no receipt.
+    Set<String> inputIds =
+        collectInputIds(getLosingTransitions(), input -> !winningIds.contains(input.getOriginId()));
+    inputIds.removeAll(collectInputIds(winners, _ -> true));
     return inputIds;
   }
 
@@ -207,11 +214,14 @@ public final class WorkflowTree {
         .anyMatch(absence -> absence.startNanos() < nanos && nanos <= absence.endNanos());
   }
 
-  private static Set<String> collectInputIds(List<StoredTransition> transitions) {
+  private static Set<String> collectInputIds(
+      List<StoredTransition> transitions, Predicate<InputReceipt> filter) {
     return transitions.stream()
         .flatMap(transition -> transition.getRecords().stream())
         .filter(TransitionRecord::hasInput)
-        .map(record -> record.getInput().getInputId())
+        .map(TransitionRecord::getInput)
+        .filter(filter)
+        .map(InputReceipt::getInputId)
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
