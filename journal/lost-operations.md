@@ -30,5 +30,5 @@ A root without a run needed no new retention code: a tree could already consist 
 
 ## What remains
 
-A termination has no request ID, and an update's ID is scoped to its chain. If an acknowledged one is lost and its repetition reached a run that is no longer
-current, the report lists it as dropped. Inferring the repetition from a later stop marker would hide real losses, so the report errs towards listing.
+An update's ID is scoped to its chain. If one that can have been acknowledged is lost, and its retry reached another chain, the report lists it as dropped.
+Matching by ID and arguments across chains took 136 lines and still misjudged cases, so the report errs towards listing.

@@ -4,12 +4,14 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DISCARDED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -66,6 +68,13 @@ final class LostOperations {
       return inputs.hasInput(InputIds.forStart(requestId))
           || Stream.of(run, state.getDeletedRun())
               .anyMatch(each -> StartHandler.findEarlierResult(each, requestId) != null);
+    }
+    if (InputIds.isTermination(receipt.getInputId())) {
+      InputOccurrence retry = inputs.findInput(InputIds.forChainTermination(receipt));
+      // An earlier termination can precede a reset.
+      if (retry != null && TransitionIds.isAfter(retry.getTransitionId(), receipt.getOriginId())) {
+        return true;
+      }
     }
     boolean isSameChain = state.hasRun() && InputIds.isForRun(receipt, run);
     if (receipt.getFoundClosedRun() && !(isSameChain && Runs.isOpen(run))) {

@@ -84,10 +84,13 @@ public final class ReinjectionHandler {
 
   /**
    * Returns the other key under which the request table can have the answer to a retry of {@code
-   * input}: the refusal of a signal, or the result of a start or a reset.
+   * input}: the refusal of a signal, or the result of a start, a reset or a termination.
    */
   public static Optional<String> findAnswerId(WorkflowInput input) {
     String inputId = input.getReceipt().getInputId();
+    if (InputIds.isTermination(inputId)) {
+      return Optional.of(InputIds.forChainTermination(input.getReceipt()));
+    }
     return isClientSignal(input)
         ? Optional.of(RefusedSignals.getRefusalId(inputId))
         : InputIds.findStartRequestId(inputId).map(InputIds::forStart);

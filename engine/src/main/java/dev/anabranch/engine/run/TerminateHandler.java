@@ -35,10 +35,11 @@ public final class TerminateHandler {
     if (!Runs.isOpen(run)) {
       throw Errors.createRunClosed();
     }
-    deliverTermination(
-        decision,
-        createRequestEvent(decision, request),
-        InputIds.createChainReceipt(InputIds.forTermination(run.getRunId()), run));
+    InputReceipt receipt =
+        InputIds.createChainReceipt(InputIds.forTermination(run.getRunId()), run);
+    TransitionRecord.Builder record = TransitionRecord.newBuilder().setInput(receipt);
+    record.getCallBuilder().setCallId(InputIds.getCallId(InputIds.forChainTermination(receipt)));
+    closeRun(decision, createRequestEvent(decision, request), record);
   }
 
   private static HistoryEvent.Builder createRequestEvent(
@@ -56,8 +57,13 @@ public final class TerminateHandler {
   /** Terminates the run with a Terminated event that is an input (R7). */
   public static void deliverTermination(
       Decision decision, HistoryEvent.Builder event, InputReceipt receipt) {
+    closeRun(decision, event, TransitionRecord.newBuilder().setInput(receipt));
+  }
+
+  private static void closeRun(
+      Decision decision, HistoryEvent.Builder event, TransitionRecord.Builder record) {
     WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
-    RunCloser.closeRun(decision, event, TransitionRecord.newBuilder().setInput(receipt));
+    RunCloser.closeRun(decision, event, record);
   }
 
   /** Terminates the run as a consequence of this branch, which no other branch takes over. */

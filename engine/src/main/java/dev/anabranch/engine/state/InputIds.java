@@ -91,6 +91,16 @@ public final class InputIds {
     return TERMINATION_PREFIX + runId;
   }
 
+  /** The key of a client's termination of any run of the chain that {@code receipt} names. */
+  public static String forChainTermination(InputReceipt receipt) {
+    String requestId = receipt.getStartRequestId();
+    return forCall("/terminate/" + (requestId.isEmpty() ? receipt.getFirstRunId() : requestId));
+  }
+
+  public static boolean isTermination(String inputId) {
+    return inputId.startsWith(TERMINATION_PREFIX);
+  }
+
   /** Update IDs are unique within a chain of runs, which {@code originRunId} identifies. */
   public static String forUpdate(String originRunId, String updateId) {
     return UPDATE_PREFIX + originRunId + "/" + updateId;

@@ -7,14 +7,15 @@ import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The final check of each test compares every site's count of runs with its list. */
-class DeletionCasesTest extends ThreeSiteFixture {
+class DeletionCasesTest extends RetentionFixture {
   DeletionCasesTest() {
-    super(OPTIONS.withConfigValue("replication.log-limit", "1KiB"));
+    super(OPTIONS);
   }
 
   @Test
@@ -46,10 +47,11 @@ class DeletionCasesTest extends ThreeSiteFixture {
 
   @Test
   void isolatedSiteKeepsTheHistoryOfADeletionThatNoOtherSiteHas() {
-    String runId = startReplicated(AWAIT_RELEASE);
+    startReplicated(AWAIT_RELEASE);
     east.holdReplication();
     IntStream.range(0, 20).forEach(_ -> sendSignal(east, "fills the log"));
-    scenario.getScheduler().awaitResult(startDeletion(east, runId));
+    PaymentFixture.completeWorkflowTask(east, PaymentFixture.createCompletion().toBuilder());
+    east.getClient().pollUntil("the expiry of the run", east.getClient()::listRuns, List::isEmpty);
     east.isolate();
     central.getClient().failOverByForce();
     sendSignal(central, "rival");

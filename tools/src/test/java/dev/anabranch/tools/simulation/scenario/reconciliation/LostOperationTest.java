@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A control operation stands once it is acknowledged. One on a losing branch is never applied. */
 class LostOperationTest {
@@ -104,10 +105,7 @@ class LostOperationTest {
     sites.strandOperation();
     sites.central.getClient().failOverByForce();
     assertThat(sites.tryOperation(sites.central)).isTrue();
-    sites
-        .central
-        .getClient()
-        .call(WorkflowServiceGrpc.getResetWorkflowExecutionMethod(), sites.createReset());
+    sites.resetRun();
     List<HistoryEvent> expectedHistory = sites.readHistory();
 
     sites.finishScenario();
@@ -157,6 +155,25 @@ class LostOperationTest {
 
     assertThat(sites.listDroppedInputs()).isEmpty();
     assertThat(sites.listOutcomes()).containsOnly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersions.VERSION_3, FormatVersions.CURRENT})
+  void terminationWhoseRetryEndedALaterRunIsNotListedAfterAnotherChainHasBegun(int formatVersion) {
+    Deployment sites = new Deployment(Operation.TERMINATE, formatVersion);
+    sites.strandOperation();
+    sites.central.getClient().failOverByForce();
+    sites.resetRun();
+    assertThat(sites.tryOperation(sites.central)).isTrue();
+    sites
+        .central
+        .getClient()
+        .startWorkflow(ThreeSiteFixture.WORKFLOW_ID, ThreeSiteFixture.AWAIT_RELEASE);
+
+    sites.finishScenario();
+
+    assertThat(sites.listOutcomes()).hasSize(1);
+    assertThat(sites.listDroppedInputs()).isEmpty();
   }
 
   /** A replicated workflow with a pending activity, and one request that a test can repeat. */
@@ -227,7 +244,13 @@ class LostOperationTest {
       return readUndeliveredInputs(west).getDroppedInputsList();
     }
 
-    ResetWorkflowExecutionRequest createReset() {
+    void resetRun() {
+      central
+          .getClient()
+          .call(WorkflowServiceGrpc.getResetWorkflowExecutionMethod(), createReset());
+    }
+
+    private ResetWorkflowExecutionRequest createReset() {
       return scenario
           .getRequests()
           .createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 5);

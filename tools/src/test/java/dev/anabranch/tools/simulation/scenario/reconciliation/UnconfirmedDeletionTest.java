@@ -25,7 +25,10 @@ class UnconfirmedDeletionTest extends RetentionFixture {
           .cutRoutes(Route.matchSite(site).and(Route.matchClass(TrafficClass.REPLICATION)));
     }
     String lostSignal = sendSignal(central, "lost");
-    deleteRun(central, runId);
+    PaymentFixture.completeWorkflowTask(central, PaymentFixture.createCompletion().toBuilder());
+    central
+        .getClient()
+        .pollUntil("the expiry of the run", central.getClient()::listRuns, List::isEmpty);
     fallBehindTheLog();
     List.of(east, central).forEach(this::awaitTombstone);
     west.getClient().failOverByForce();
