@@ -5,6 +5,7 @@ import dev.anabranch.tools.check.CheckReport.Measurement;
 import dev.anabranch.tools.check.record.Isolation;
 import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.Outage;
+import dev.anabranch.tools.check.record.PublishedReports;
 import dev.anabranch.tools.check.workload.CheckWorkload;
 import dev.anabranch.tools.check.workload.Deployment;
 import dev.anabranch.tools.check.workload.SiteConnections;
@@ -35,6 +36,10 @@ public final class CheckRun {
   }
 
   private final Instant startTime = Instant.now();
+
+  /** The last failover version under which an earlier release can have acknowledged a write. */
+  private long lastUnconfirmedVersion;
+
   private final Deployment deployment;
   private final CheckWorkload workload;
   private final ProgressLog log;
@@ -150,6 +155,23 @@ public final class CheckRun {
     if (outage.isPermanent()) {
       workload.removeSite(outage.site());
       reports = reports.withSites(getOtherSites(outage.site()));
+    }
+  }
+
+  /** Exempts the earlier failover versions, under which release 0.3.0 can have been active. */
+  public void excuseDroppedOperations() throws IOException {
+    lastUnconfirmedVersion =
+        reports.describeNamespace(waitForActiveSite()).getNamespace().getFailoverVersion() - 1;
+  }
+
+  void checkDroppedOperations(PublishedReports published) {
+    for (String workflowId : published.rollbacksByWorkflowId().keySet()) {
+      published.listDroppedInputs(workflowId).stream()
+          .filter(input -> input.getOriginId().getFailoverVersion() > lastUnconfirmedVersion)
+          .forEach(
+              input ->
+                  addError(
+                      "%s of %s is reported as dropped".formatted(input.getInputId(), workflowId)));
     }
   }
 

@@ -167,6 +167,7 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
 
   private CheckReport judgeRecord(String name, CheckRecord record, CheckRun run)
       throws IOException {
+    run.checkDroppedOperations(record.reports());
     List<Verdict> verdicts = new ArrayList<>();
     for (Promise promise : Promise.values()) {
       List<String> violations = promise.findViolations(record);

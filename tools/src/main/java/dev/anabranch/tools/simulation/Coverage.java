@@ -116,9 +116,10 @@ public final class Coverage {
         winners,
         record -> !record.getInput().getOrphanStartId().isEmpty());
     countRecords(
-        "history.updates-reinjected",
+        "history.operations-discarded",
         winners,
-        record -> record.getUpdateAdmitted().hasReinjection());
+        record ->
+            record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_DISCARDED);
     countRecords("history.inputs", winners, TransitionRecord::hasInput);
     countRecords("history.inputs-reinjected", winners, record -> record.getInput().hasOriginId());
     countRecords(

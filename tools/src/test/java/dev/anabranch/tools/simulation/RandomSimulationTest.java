@@ -23,13 +23,17 @@ final class RandomSimulationTest {
   private static final int MAX_THREAD_COUNT = 4;
   private static final List<String> EXPECTED_COUNTS =
       List.of(
+          "calls.batches",
           "calls.queries",
           "calls.relayed-reads",
+          "calls.schedule-changes",
+          "calls.updates-with-start",
           "failover.forced",
           "history.children",
           "history.forks",
           "history.heartbeats-purged",
           "history.inputs-reinjected",
+          "history.operations-discarded",
           "history.rebuilds",
           "history.resets",
           "history.runs-expired",

@@ -2,9 +2,12 @@ package dev.anabranch.tools.check.record;
 
 import com.google.common.collect.ImmutableListMultimap;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.tools.client.DeploymentReports;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -21,6 +24,15 @@ public record PublishedReports(
 
   /** A rollback record, and the site that reported it. */
   public record SiteRollback(String site, RollbackRecord rollback) {}
+
+  /** Returns the control operations that a site reports as acknowledged and rolled back. */
+  public List<RolledBackInput> listDroppedInputs(String workflowId) {
+    return rollbacksByWorkflowId.get(workflowId).stream()
+        .flatMap(reported -> reported.rollback().getInputsList().stream())
+        .filter(input -> input.getOutcome() == InputOutcome.INPUT_OUTCOME_DROPPED)
+        .distinct()
+        .toList();
+  }
 
   /** Returns the records that all sites have written since {@code startTime}, by workflow ID. */
   public static ImmutableListMultimap<String, SiteRollback> readRollbacks(

@@ -2,6 +2,7 @@ package dev.anabranch.tools.check.rule;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Observation.Write;
@@ -14,10 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Each acknowledged signal or update is in the final histories, or is reported as a late signal,
  * and none is there twice. The run of each acknowledged start exists or is reported as rolled back.
+ * An update or reset can be reported as dropped, which fails the check unless an earlier release
+ * acknowledged it.
  */
 final class InputDeliveryRule implements Rule {
   @Override
@@ -41,8 +45,13 @@ final class InputDeliveryRule implements Rule {
     for (Write write : record.getObservations(Write.class)) {
       boolean isAccountedFor =
           switch (write.kind()) {
-            case SIGNAL, UPDATE -> deliveries.contains(write.inputId());
-            case RESET -> finalRunIds.contains(write.runId());
+            case SIGNAL -> deliveries.contains(write.inputId());
+            case UPDATE ->
+                deliveries.contains(write.inputId())
+                    || isDropped(record, write, id -> id.endsWith("/" + write.inputId()));
+            case RESET ->
+                finalRunIds.contains(write.runId())
+                    || isDropped(record, write, id -> id.startsWith("reset/"));
             case START ->
                 finalRunIds.contains(write.runId())
                     || Rollbacks.isRunRolledBack(record, write.workflowId(), write.runId());
@@ -52,6 +61,12 @@ final class InputDeliveryRule implements Rule {
       }
     }
     return violations;
+  }
+
+  private static boolean isDropped(CheckRecord record, Write write, Predicate<String> isInputId) {
+    return record.reports().listDroppedInputs(write.workflowId()).stream()
+        .map(RolledBackInput::getInputId)
+        .anyMatch(isInputId);
   }
 
   static boolean isReset(HistoryEvent event) {

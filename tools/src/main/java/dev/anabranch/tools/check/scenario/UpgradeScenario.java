@@ -55,6 +55,7 @@ public record UpgradeScenario(Path previousRelease) implements Scenario {
       run.addError("the format version rose while " + lastSite + " ran the previous release");
     }
     upgradeSite(cluster, run, lastSite);
+    run.excuseDroppedOperations();
 
     for (String site : run.getDeployment().getSites()) {
       Polling.waitUntil(

@@ -6,10 +6,15 @@ import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflowservice.v1.DeleteScheduleResponse;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.PatchScheduleResponse;
 import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
+import io.temporal.api.workflowservice.v1.StartBatchOperationResponse;
+import io.temporal.api.workflowservice.v1.UpdateScheduleResponse;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -32,8 +37,13 @@ public final class EventCounter implements Invariant {
     if (call.request() instanceof DeleteWorkflowExecutionRequest request) {
       workflowIdsWithDeleteRequest.add(request.getWorkflowExecution().getWorkflowId());
     }
-    if (call.response() instanceof QueryWorkflowResponse) {
-      counts.add("calls.queries");
+    switch (call.response()) {
+      case QueryWorkflowResponse _ -> counts.add("calls.queries");
+      case ExecuteMultiOperationResponse _ -> counts.add("calls.updates-with-start");
+      case StartBatchOperationResponse _ -> counts.add("calls.batches");
+      case UpdateScheduleResponse _, PatchScheduleResponse _, DeleteScheduleResponse _ ->
+          counts.add("calls.schedule-changes");
+      case null, default -> {}
     }
     if (call.response() != null) {
       countRelay(call);
