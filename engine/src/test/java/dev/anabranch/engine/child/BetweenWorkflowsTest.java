@@ -6,6 +6,7 @@ import static dev.anabranch.engine.testing.Commands.continueAsNew;
 import static dev.anabranch.engine.testing.Commands.signalWorkflow;
 import static dev.anabranch.engine.testing.Commands.startChild;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DISCARDED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL;
@@ -18,6 +19,7 @@ import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.ParentClosePolicy;
@@ -206,7 +208,22 @@ class BetweenWorkflowsTest {
   }
 
   @Test
-  void reinjectsAResultThatReachedAParentWhoseCloseRollsBack() {
+  void discardsALostResultAndAcceptsItsRepetition() {
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    TestBranch winner = parent.fork();
+    child.completeTask(completeRun("arrived"));
+    child.deliverMessagesTo(parent);
+
+    assertThat(winner.reinjectFrom(parent)).containsExactly(INPUT_DISPOSITION_DISCARDED);
+    child.deliverMessagesTo(winner);
+
+    assertThat(winner.getEventTypes(8)).containsExactly("ChildWorkflowExecutionCompleted");
+  }
+
+  @Test
+  void reinjectsAResultOfAnEarlierReleaseThatReachedAParentWhoseCloseRollsBack() {
+    parent.setFormatVersion(FormatVersions.VERSION_3);
     parent.completeTask(START_CHILD);
     parent.deliverMessagesTo(child);
     TestBranch winner = parent.fork();
@@ -240,7 +257,7 @@ class BetweenWorkflowsTest {
     parent.deliverMessagesTo(child);
     rival.start(_ -> {});
 
-    assertThat(rival.reinjectFrom(child)).containsExactly(INPUT_DISPOSITION_REFUSED);
+    assertThat(rival.reinjectAfterLoss(child)).containsExactly(INPUT_DISPOSITION_REFUSED);
     rival.deliverMessagesTo(parent);
     assertThat(parent.getEventTypes(8)).containsExactly("ChildWorkflowExecutionTerminated");
   }
