@@ -151,7 +151,7 @@ final class LocalIdentity implements PeerAdmission {
     replicaHost.getFoundingFilter().setFoundingId(state.getFoundingId());
   }
 
-  /** Records that a metadata leader has accepted the heartbeat from {@code sendNanos}. */
+  /** Records that a confirmed metadata leader has accepted the heartbeat from {@code sendNanos}. */
   void recordAcceptance(long sendNanos) {
     acceptanceExpiryNanos = sendNanos + ACCEPTANCE_LIFETIME.toNanos();
   }

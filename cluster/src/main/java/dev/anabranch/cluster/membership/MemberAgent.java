@@ -318,7 +318,9 @@ final class MemberAgent {
         loop,
         (response, failure) -> {
           if (failure == null && !identity.isRemoved()) {
-            identity.recordAcceptance(sendNanos);
+            if (response.getLeaderConfirmed()) {
+              identity.recordAcceptance(sendNanos);
+            }
             controllerLink.recordResponse();
             applyResponse(response);
           } else {

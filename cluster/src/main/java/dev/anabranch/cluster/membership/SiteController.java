@@ -49,6 +49,7 @@ final class SiteController implements GroupLeader {
 
   private static final int TICKS_PER_ANNOUNCEMENT = 2;
   private static final int TICKS_PER_WARNING = 120;
+  private static final Duration CONFIRMATION_LIFETIME = Duration.ofSeconds(1);
 
   /**
    * For a site of an earlier release. It is fixed, so that copies of its old disks get the same.
@@ -67,6 +68,8 @@ final class SiteController implements GroupLeader {
   private final RandomGenerator random;
   private final BooleanSupplier hasLease;
   private final BiConsumer<String, Throwable> haltHandler;
+  private final NodeClock clock;
+  private long confirmationExpiryNanos;
   private long tickCount;
   private SiteState stagedState;
   private SiteState committedState;
@@ -76,6 +79,9 @@ final class SiteController implements GroupLeader {
     this.options = context.options();
     this.view = context.view();
     this.random = context.random();
+    this.clock = context.clock();
+    // A quorum has just committed the first entry of this session.
+    this.confirmationExpiryNanos = clock.getMonotonicNanos() + CONFIRMATION_LIFETIME.toNanos();
     this.hasLease = context.hasLease();
     this.haltHandler = context.haltHandler();
     this.transport = context.transport();
@@ -143,7 +149,9 @@ final class SiteController implements GroupLeader {
     }
     tracker.recordHeartbeat(request);
     registerMember(request.getMember());
-    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+    HeartbeatResponse.Builder response =
+        HeartbeatResponse.newBuilder()
+            .setLeaderConfirmed(confirmationExpiryNanos - clock.getMonotonicNanos() > 0);
     if (request.getStateVersion() != committedState.getVersion()) {
       response.setState(committedState);
     }
@@ -286,6 +294,7 @@ final class SiteController implements GroupLeader {
 
     if (++tickCount % TICKS_PER_ANNOUNCEMENT == 0) {
       announceToSilentMembers();
+      confirmLeadership();
     }
     if (tickCount % TICKS_PER_WARNING == 0) {
       lostPartitionDetector.logUnhostedPartitions(committedState);
@@ -315,6 +324,11 @@ final class SiteController implements GroupLeader {
             new NodeId(site, member.getName()), MembershipMethods.ANNOUNCE_LEADER, announcement);
       }
     }
+  }
+
+  private void confirmLeadership() {
+    long expiryNanos = clock.getMonotonicNanos() + CONFIRMATION_LIFETIME.toNanos();
+    Futures.runOnSuccess(session.confirmLeadership(), () -> confirmationExpiryNanos = expiryNanos);
   }
 
   private void updateSlowNodes() {

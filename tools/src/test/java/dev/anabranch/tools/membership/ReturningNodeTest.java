@@ -77,6 +77,24 @@ final class ReturningNodeTest {
         () -> removed.isReady() && removed.findNode().getReplicaHost().getStatuses().isEmpty());
   }
 
+  /** It accepts its own heartbeat before it learns that it is deposed. */
+  @Test
+  void pausedMetadataLeaderJoinsAgainAfterItsIdWasRemoved() {
+    SimulatedNode leader = founders.getFirst();
+    replaceFounders(
+        node -> {
+          node.getMachine().pauseProcess();
+          scenario.getNetwork().cutRoutes(Route.matchNode(node.getNodeId()));
+        });
+
+    leader.getMachine().resumeProcess();
+    scenario.runFor(Duration.ofMillis(100));
+    scenario.getNetwork().healAll();
+
+    waitUntilPlaced(Set.of("east-2", "east-3"));
+    assertThat(leader.getMachine().getHaltCauses()).isEmpty();
+  }
+
   @Test
   void emptyFoundersJoinTheSiteThatLivesOnOtherNodes() {
     replaceFounders(node -> node.getMachine().killProcess());
