@@ -192,7 +192,8 @@ public final class StartHandler {
       StartIndex.recordResult(
           decision,
           request.getRequestId(),
-          StartResult.fromRun(decision.getRun(), /* started= */ false));
+          StartResult.fromRun(decision.getRun(), /* started= */ false),
+          decision.getRun());
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.anabranch.engine.request.RequestReceipts;
 import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.RequestResult;
@@ -44,6 +45,21 @@ public final class StartIndex {
             || run.getOrigin().getRequestScope().getHasUnlistedStarts());
   }
 
+  /**
+   * Returns the last origin run of the chain of {@code run} if another chain has replaced it, and
+   * otherwise its own.
+   */
+  public static String findLastOriginRunId(RunState run, RequestTable table) {
+    RunStarted origin = run.getOrigin();
+    String requestId =
+        origin.getFirstRequestId().isEmpty() ? origin.getRequestId() : origin.getFirstRequestId();
+    RequestResult start =
+        RequestReceipts.findResult(table, InputIds.forStart(requestId), RequestResult.parser());
+    return start != null && start.getFirstRunId().equals(Runs.getFirstRunId(run))
+        ? start.getOriginRunId()
+        : origin.getLineage().getOriginRunId();
+  }
+
   /** Makes the run of a start or a reset current, and lists the requests of the replaced run. */
   static void appendOrigin(Decision decision, RunStarted.Builder origin) {
     RunState replacedRun = decision.getRun();
@@ -52,13 +68,18 @@ public final class StartIndex {
     for (String requestId : listRequestIds(replacedRun.getOrigin())) {
       StartResult result = StartHandler.findEarlierResult(replacedRun, requestId);
       if (result != null && !listRequestIds(origin).contains(requestId)) {
-        recordResult(decision, requestId, result);
+        recordResult(decision, requestId, result, replacedRun);
       }
     }
   }
 
-  static void recordResult(Decision decision, String requestId, StartResult result) {
-    RequestReceipts.recordResult(decision, InputIds.forStart(requestId), result.toStored());
+  static void recordResult(Decision decision, String requestId, StartResult result, RunState run) {
+    RequestReceipts.recordResult(
+        decision,
+        InputIds.forStart(requestId),
+        result.toStored().toBuilder()
+            .setOriginRunId(run.getOrigin().getLineage().getOriginRunId())
+            .build());
   }
 
   private static Set<String> listRequestIds(RunStartedOrBuilder origin) {

@@ -8,11 +8,8 @@ import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateDelivery;
-import dev.anabranch.engine.update.UpdateIndex;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.partition.InputLookup;
-import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.update.UpdateAdmission.Location;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.update.v1.UpdateRef;
@@ -23,7 +20,6 @@ import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,7 +37,8 @@ record UpdateHandlers(boolean isRepeatOnly) {
             location ->
                 requireNamedChain(call, request, location)
                     .thenCompose(_ -> awaitStage(call, request, location))
-                    .thenApply(progress -> requireResponse(progress, request, location)));
+                    .thenApply(progress -> requireResponse(progress, request, location)))
+        .exceptionallyCompose(failure -> checkRefusalOfNamedChain(call, request, failure));
   }
 
   private static boolean namesOtherRun(UpdateWorkflowExecutionRequest request, String runId) {
@@ -102,7 +99,11 @@ record UpdateHandlers(boolean isRepeatOnly) {
         .thenCompose(
             progress ->
                 progress instanceof UpdateProgress.Missing
-                    ? awaitUpdateOfOtherRun(call, waiter, reference)
+                    ? awaitUpdateOfChain(
+                        call,
+                        waiter,
+                        reference.getWorkflowExecution().getRunId(),
+                        reference.getUpdateId())
                     : completedFuture(progress))
         .thenApply(
             progress -> {
@@ -120,25 +121,35 @@ record UpdateHandlers(boolean isRepeatOnly) {
             });
   }
 
-  /** Waits for the update in whichever run of the named run's chain has taken it. */
-  private static CompletableFuture<UpdateProgress> awaitUpdateOfOtherRun(
-      LeaderCall call, UpdateWaiter waiter, UpdateRef reference) {
-    Partition partition = call.getPartition();
-    return partition
-        .readRun(call.getKey(), reference.getWorkflowExecution().getRunId())
-        .thenCompose(
-            run ->
-                partition.readRows(
-                    call.getKey(),
-                    rows ->
-                        Optional.ofNullable(
-                            UpdateIndex.findDelivery(
-                                run, reference.getUpdateId(), InputLookup.openTable(rows)))))
+  /** Waits for the update in whichever run of the chain of {@code runId} has taken it. */
+  private static CompletableFuture<UpdateProgress> awaitUpdateOfChain(
+      LeaderCall call, UpdateWaiter waiter, String runId, String updateId) {
+    return new NamedChainLookup(call, updateId)
+        .findDelivery(runId)
         .thenCompose(
             delivery ->
                 delivery
                     .map(waiter::findOriginalUpdate)
                     .orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
+  }
+
+  /**
+   * {@code NOT_FOUND} denies an effect, so it stands only if the named chain never took the update.
+   */
+  private static CompletableFuture<UpdateWorkflowExecutionResponse> checkRefusalOfNamedChain(
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
+    String runId =
+        request.getWorkflowExecution().getRunId().isEmpty()
+            ? request.getFirstExecutionRunId()
+            : request.getWorkflowExecution().getRunId();
+    ApiException error = ApiException.fromFailure(failure);
+    if (runId.isEmpty() || error.getCode() != Code.NOT_FOUND) {
+      throw error;
+    }
+    UpdateWaiter waiter =
+        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
+    return awaitUpdateOfChain(call, waiter, runId, getUpdateId(request))
+        .thenApply(progress -> progress.requireResponse(() -> error));
   }
 
   CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(

@@ -221,9 +221,12 @@ class RepeatedUpdateTest {
             .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, earlierRunId));
     assertThat(sendUpdate(byRunId.build()).getUpdateRef().getWorkflowExecution().getRunId())
         .isEqualTo(earlierRunId);
-    assertFailsWith(
-        Code.NOT_FOUND,
-        () -> sendUpdate(update.toBuilder().setFirstExecutionRunId(earlierRunId).build()));
+    var byFirstRunId = update.toBuilder().setFirstExecutionRunId(earlierRunId);
+    assertThat(sendUpdate(byFirstRunId.build()).getUpdateRef().getWorkflowExecution().getRunId())
+        .isEqualTo(earlierRunId);
+    byFirstRunId.getRequestBuilder().getMetaBuilder().setUpdateId("only-in-the-later-chain");
+    sendUpdate(byFirstRunId.clone().clearFirstExecutionRunId().build());
+    assertFailsWith(Code.NOT_FOUND, () -> sendUpdate(byFirstRunId.build()));
   }
 
   @Test

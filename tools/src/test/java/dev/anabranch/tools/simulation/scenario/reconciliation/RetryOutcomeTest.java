@@ -125,6 +125,29 @@ class RetryOutcomeTest extends ManualUpdateFixture {
     assertThat(getCurrentRunId(central)).isEqualTo(laterRunId);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "false, true"})
+  void retryThatNamesAReplacedChainGetsItsOutcome(boolean namesRun, boolean isReset) {
+    var request = update.toBuilder();
+    if (namesRun) {
+      request.getWorkflowExecutionBuilder().setRunId(getCurrentRunId(east));
+    } else {
+      request.setFirstExecutionRunId(getCurrentRunId(east));
+    }
+    if (isReset) {
+      resetToLastTask();
+    }
+    var firstAttempt = startUpdate(east);
+    completeTask(east, ACCEPTANCE);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+
+    assertThat(
+            east.getClient()
+                .call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request.build()))
+        .isEqualTo(scenario.getScheduler().awaitResult(firstAttempt));
+  }
+
   @Test
   void retryOfAStartNamesItsRunAfterALaterChainHasClosed() {
     east.getClient().terminateWorkflow(WORKFLOW_ID);
