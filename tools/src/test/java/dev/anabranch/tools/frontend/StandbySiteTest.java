@@ -118,8 +118,7 @@ class StandbySiteTest {
     west.failOverByForce();
     scenario.runFor(Duration.ofMinutes(2));
 
-    ApiException refusal =
-        assertThrows(ApiException.class, () -> west.signalWorkflow("stranded", "arrived"));
+    ApiException refusal = assertThrows(ApiException.class, () -> west.describeRun("stranded", ""));
 
     assertThat(refusal.getCode()).isEqualTo(Code.NOT_FOUND);
     assertThat(refusal)

@@ -1,8 +1,10 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
@@ -11,6 +13,7 @@ import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
+import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -69,7 +72,9 @@ final class StoredWorkScenarioTest extends MemoryFixture {
   @Test
   void deletionsThatHaveSettledShareOnePurge() {
     List<WorkflowExecution> runs = createRuns();
-    east.holdReplication();
+    scenario
+        .getNetwork()
+        .holdFrames(Route.matchReplication().and(route -> route.target().site().equals("west")));
     runs.subList(0, 100).forEach(this::deleteRun);
     int[] scannedRowCount = countScannedRunRows();
 
@@ -210,7 +215,13 @@ final class StoredWorkScenarioTest extends MemoryFixture {
     startWorkflow(createStart(WORKFLOW_ID, MEBIBYTE));
     scenario.awaitReplication();
     east.holdReplication();
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    assertThatThrownBy(
+            () ->
+                east.getClient()
+                    .callOnce(
+                        WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+                        scenario.getRequests().createTerminate(WORKFLOW_ID)))
+        .isInstanceOf(ApiException.class);
     central.getClient().failOverByForce();
     BackgroundTaskHold slice = holdReads(1, "Rebuild").getFirst();
     for (int index = 0; index < runCount; index++) {

@@ -20,6 +20,7 @@ import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.DescribeActivityExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.PauseActivityRequest;
@@ -117,13 +118,16 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     east.getClient().startWorkflow("rival", AWAIT_RELEASE);
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
+    var schedule = requests.createSchedule("yearly", createInput(), Duration.ofDays(365), 1);
+    var _ = sendAttempt(east, WorkflowServiceGrpc.getCreateScheduleMethod(), schedule);
+    sendUnacknowledged(
+        east,
+        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+        requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, "")));
     List<Runnable> calls =
         List.of(
             createDeletion(WORKFLOW_ID),
-            createCall(
-                WorkflowServiceGrpc.getCreateScheduleMethod(),
-                requests.createSchedule("yearly", createInput(), Duration.ofDays(365), 1)));
-    calls.forEach(Runnable::run);
+            createCall(WorkflowServiceGrpc.getCreateScheduleMethod(), schedule));
     west.getClient().failOverByForce();
     scenario.runFor(Duration.ofMinutes(3));
 
@@ -143,7 +147,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
                 .setExecution(RequestFactory.createExecution(WORKFLOW_ID, ""))
                 .setType(Step.ACTIVITY_TYPE)
                 .build());
-    pause.run();
+    assertUnavailable(pause);
     west.getClient().failOverByForce();
     scenario.runFor(Duration.ofMinutes(3));
 
@@ -232,17 +236,17 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   void isolatedSiteWithholdsTheOutcomeOfAStrandedUpdate() {
     startReplicatedWithWorker(AWAIT_RELEASE);
     east.isolate();
-    var update =
-        east.getClient()
-            .call(
-                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
-                requests.createUpdate(WORKFLOW_ID, "amend"));
+    var update = requests.createUpdate(WORKFLOW_ID, "amend");
+    sendUnacknowledged(east, WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update);
     west.getClient().failOverByForce();
     west.getClient().terminateWorkflow(WORKFLOW_ID);
     var poll =
         PollWorkflowExecutionUpdateRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
-            .setUpdateRef(update.getUpdateRef())
+            .setUpdateRef(
+                UpdateRef.newBuilder()
+                    .setWorkflowExecution(update.getWorkflowExecution())
+                    .setUpdateId(update.getRequest().getMeta().getUpdateId()))
             .build();
 
     assertUnavailable(
@@ -327,7 +331,9 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     startReplicatedWithWorker(AWAIT_RELEASE);
     east.holdReplication();
     Q request = requestFactory.get();
-    east.getClient().call(method, request);
+    // A control operation is stored, but not acknowledged.
+    assertThat(scenario.getScheduler().awaitResult(sendAttempt(east, method, request)))
+        .isIn(Code.OK, Code.UNAVAILABLE);
     west.getClient().failOverByForce();
     scenario.runFor(Duration.ofSeconds(1));
     assertUnavailable(() -> east.getClient().callOnce(method, request));

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.SimulatedWorker;
 import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +34,9 @@ class LongRebuildCasesTest extends ThreeSiteFixture {
     startReplicated(AWAIT_RELEASE, new Step.Sleep(Duration.ofSeconds(30)));
     IntStream.range(0, SHARED_SIGNAL_COUNT).forEach(_ -> sendSignal(east, "shared"));
     scenario.awaitReplication();
-    scenario.getSites().forEach(SimulatedSite::holdReplication);
+    east.holdReplication();
+    holdReplication(central, east);
+    holdReplication(west, east);
     SimulatedWorker worker =
         east.startWorker(new WorkerOptions(WorkerOptions.Sdk.JAVA, 1, 0, false));
     sendSignal(east, "release");
@@ -42,7 +44,13 @@ class LongRebuildCasesTest extends ThreeSiteFixture {
     worker.kill();
     sendSignal(east, "queues a workflow task");
     central.getClient().failOverByForce();
-    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.runFor(Duration.ofSeconds(1));
+    central.holdReplication();
+    west.holdReplication();
+    sendUnacknowledged(
+        central,
+        WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+        scenario.getRequests().createTerminate(WORKFLOW_ID));
   }
 
   @Test

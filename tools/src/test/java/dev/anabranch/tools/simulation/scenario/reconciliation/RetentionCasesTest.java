@@ -9,6 +9,7 @@ import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualClock;
@@ -91,7 +92,10 @@ class RetentionCasesTest extends RetentionFixture {
     east.getClient().terminateWorkflow(WORKFLOW_ID);
     scenario.awaitReplication();
     east.holdReplication();
-    deleteRun(east, runId);
+    sendUnacknowledged(
+        east,
+        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+        scenario.getRequests().createDelete(RequestFactory.createExecution(WORKFLOW_ID, runId)));
     scenario.runFor(Duration.ofSeconds(6));
     central.getClient().failOverByForce();
     central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);

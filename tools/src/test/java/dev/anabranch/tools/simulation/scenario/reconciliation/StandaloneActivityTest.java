@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import static io.temporal.api.enums.v1.ActivityExecutionStatus.ACTIVITY_EXECUTION_STATUS_CANCELED;
 import static io.temporal.api.enums.v1.ActivityExecutionStatus.ACTIVITY_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.ActivityExecutionStatus.ACTIVITY_EXECUTION_STATUS_TERMINATED;
 import static io.temporal.api.enums.v1.ActivityExecutionStatus.ACTIVITY_EXECUTION_STATUS_TIMED_OUT;
@@ -125,10 +124,10 @@ class StandaloneActivityTest extends ThreeSiteFixture {
   }
 
   @Test
-  void strandedCancellationIsReinjected() {
+  void cancellationReachesTheRunningAttemptAfterAFailover() {
     startActivity(east, createStart("first"));
-    scenario.awaitReplication();
-    east.holdReplication();
+    PollActivityTaskQueueResponse task = pollActivityTask(east);
+    holdReplication(east, central);
     east.getClient()
         .call(
             WorkflowServiceGrpc.getRequestCancelActivityExecutionMethod(),
@@ -137,12 +136,9 @@ class StandaloneActivityTest extends ThreeSiteFixture {
                 .setActivityId(ACTIVITY_ID)
                 .setReason("withdrawn")
                 .build());
-    assertThat(describeActivity(east).getInfo().getStatus())
-        .isEqualTo(ACTIVITY_EXECUTION_STATUS_CANCELED);
+
+    east.isolate();
     central.getClient().failOverByForce();
-    PollActivityTaskQueueResponse task = pollActivityTask(central);
-    scenario.healFaults();
-    scenario.runFor(Duration.ofSeconds(10));
 
     assertThat(describeActivity(central).getInfo().getRunState())
         .isEqualTo(PendingActivityState.PENDING_ACTIVITY_STATE_CANCEL_REQUESTED);

@@ -226,6 +226,15 @@ abstract class ThreeSiteFixture {
                 .build());
   }
 
+  /** Makes {@code site}, whose replication has just been held, store a control operation. */
+  <Q extends Message, R extends Message> void sendUnacknowledged(
+      SimulatedSite site, MethodDescriptor<Q, R> method, Q request) {
+    int earlierCount = scenario.getLedger().getTransitionCount();
+    assertThat(scenario.getScheduler().awaitResult(sendAttempt(site, method, request)))
+        .isEqualTo(Code.UNAVAILABLE);
+    assertThat(scenario.getLedger().getTransitionCount()).isGreaterThan(earlierCount);
+  }
+
   /** Makes one attempt, which stays in flight while the script continues. */
   static <Q extends Message, R extends Message> CompletableFuture<Code> sendAttempt(
       SimulatedSite site, MethodDescriptor<Q, R> method, Q request) {

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.engine.versioning.VersionIds;
-import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -85,7 +84,7 @@ class VersionRoutingTest extends VersioningFixture {
   }
 
   @Test
-  void strandedOverrideIsReinjected() {
+  void overrideAppliesToTheFirstTaskAfterAFailover() {
     for (SimulatedSite site : List.of(east, central)) {
       startWorker(site, "1", VERSIONING_BEHAVIOR_PINNED);
       startWorker(site, "2", VERSIONING_BEHAVIOR_PINNED);
@@ -93,7 +92,7 @@ class VersionRoutingTest extends VersioningFixture {
     setCurrentVersion("1");
     startWorkflow(WORKFLOW_ID);
     scenario.awaitReplication();
-    east.holdReplication();
+    holdReplication(east, central);
     east.getClient()
         .call(
             WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
@@ -105,9 +104,9 @@ class VersionRoutingTest extends VersioningFixture {
     scenario.healFaults();
     awaitEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED, 1);
 
-    assertThat(finishWorkflow(central, WORKFLOW_ID)).containsExactly("1", "1", "2", "2");
+    assertThat(finishWorkflow(central, WORKFLOW_ID)).containsExactly("1", "2", "2", "2");
     finishScenario();
-    assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED);
+    assertThat(listInputOutcomes(east)).isEmpty();
   }
 
   @ParameterizedTest
