@@ -89,7 +89,7 @@ record BatchTargets(
         new ChainLister.Selection(
             batch.getNamespace(), batch.getVisibilityQuery(), progress.getMaxStartTimeMillis());
     return lister
-        .listAwaitedVersions(selection, calls.createContext())
+        .listAwaitedVersions(selection, progress.getIsRereading(), calls.createContext())
         .thenCompose(
             versions -> {
               if (!progress.getIsRereading()) {

@@ -32,12 +32,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Starts, inspects and stops the workflows of one schedule. Each call is idempotent. */
 record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor schedule) {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ScheduledWorkflows.class);
+
   private static final String STOP_REASON = "stopped by the schedule's overlap policy";
 
   /** A larger result or failure is not passed on, so that the schedule's state stays small. */

@@ -73,15 +73,22 @@ public final class ChainLister {
         .thenApply(page -> new Page(page.runs(), page.nextPageToken()));
   }
 
-  /** Returns the failover versions whose stranded runs a list can still lack. */
+  /**
+   * Returns the failover versions whose stranded runs a list can still lack.
+   *
+   * @param requiresCurrentIndex fail with {@code UNAVAILABLE} while a workflow awaits its rebuild
+   */
   public CompletableFuture<List<Long>> listAwaitedVersions(
-      Selection selection, CallContext context) {
+      Selection selection, boolean requiresCurrentIndex, CallContext context) {
     String namespaceId = directory.getStoredNamespace(selection.namespace(), localSite).getId();
     return client
         .callAllPartitions(
             LIST_AWAITED_VERSIONS,
             _ ->
-                ScanRequest.newBuilder().setNamespaceId(namespaceId).setOrder(selection.getOrder()),
+                ScanRequest.newBuilder()
+                    .setNamespaceId(namespaceId)
+                    .setOrder(selection.getOrder())
+                    .setRequiresCurrentIndex(requiresCurrentIndex),
             context)
         .thenApply(
             partitions ->

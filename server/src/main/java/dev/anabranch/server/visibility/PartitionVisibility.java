@@ -1,5 +1,7 @@
 package dev.anabranch.server.visibility;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -7,10 +9,12 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.run.RunDescriptions;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.ReportedProblems;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.versioning.UnusedVersionsRequest;
 import dev.anabranch.protocol.versioning.UnusedVersionsResponse;
@@ -23,6 +27,7 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.partition.WriteLease;
+import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
@@ -108,7 +113,40 @@ final class PartitionVisibility implements GroupLeader {
                                     .getCompleteThroughMillis()
                                 <= cutoffMillis)
                     .toList())
-        .thenApply(versions -> AwaitedVersions.newBuilder().addAllVersions(versions).build());
+        .thenApply(versions -> AwaitedVersions.newBuilder().addAllVersions(versions).build())
+        .thenCompose(
+            response ->
+                request.getRequiresCurrentIndex()
+                    ? requireCurrentIndex(namespaceId).thenApply(_ -> response)
+                    : completedFuture(response));
+  }
+
+  /** A quarantined workflow does not count, because only an operator ends its rebuild. */
+  static boolean hasRebuildingWorkflow(KeyValueReader reader, String namespaceId) {
+    KeyBuilder prefix = PartitionTable.RECONCILIATION.startKey().addString(namespaceId);
+    boolean[] isFound = {false};
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> {
+          DirtyFlag flag = StoredRows.parseRow(DirtyFlag.parser(), value);
+          isFound[0] = flag.getRebuilding() && flag.getQuarantineReason().isEmpty();
+          return !isFound[0];
+        });
+    return isFound[0];
+  }
+
+  private CompletableFuture<Void> requireCurrentIndex(String namespaceId) {
+    return session
+        .awaitCommit()
+        .thenCompose(_ -> session.readScan(reader -> hasRebuildingWorkflow(reader, namespaceId)))
+        .thenAccept(
+            isRebuilding -> {
+              if (isRebuilding) {
+                throw new ApiException(
+                    Code.UNAVAILABLE, "A workflow of the namespace is being rebuilt.");
+              }
+            });
   }
 
   /** Returns no version unless this partition is active and awaits no stranded transitions. */
