@@ -1,4 +1,5 @@
 package dev.anabranch.cli;
+import dev.anabranch.cli.admin.UpgradeCommand;
 
 import dev.anabranch.cli.admin.NamespaceCommand;
 import dev.anabranch.cli.admin.RollbackCommand;
@@ -68,7 +69,7 @@ public final class AnabranchCommand {
             SiteCommand.class,
             NodeCommand.class,
             SecurityCommand.class,
-            BackupCommand.class,
+            BackupCommand.class, UpgradeCommand.class,
             NamespaceCommand.class,
             RollbackCommand.class,
             WorkflowCommand.class,

@@ -26,7 +26,7 @@ final class GapPrinter {
     return "%s (namespace %s)".formatted(describeCause(gap), gap.getNamespace());
   }
 
-  private static String describeCause(ReportGap gap) {
+  static String describeCause(ReportGap gap) {
     String writes =
         "what %s wrote from %s to %s"
             .formatted(

@@ -15,7 +15,11 @@ final class CongestionWindow {
   static final long MIN_BYTES = 16 << 10;
   static final long MAX_BYTES = 1L << 32;
 
-  private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(300);
+  private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Added at the minimum window, and less at larger ones, so that those back off first. */
+  private static final long FAIRNESS_EXTRA_NANOS = MILLISECONDS.toNanos(300);
+
   private static final long MIN_SAMPLING_NANOS = MILLISECONDS.toNanos(200);
 
   /** Other nodes back off at their lower target, so a node with priority gets most of the link. */
@@ -81,7 +85,7 @@ final class CongestionWindow {
 
   private void finishRound(long nowNanos) {
     baselineNanos = Math.min(baselineNanos, minRoundTripNanos);
-    long targetNanos = baselineNanos + TARGET_QUEUE_NANOS;
+    long targetNanos = baselineNanos + TARGET_QUEUE_NANOS + (long) (FAIRNESS_EXTRA_NANOS * Math.sqrt((double) MIN_BYTES / windowBytes));
     wasStarved &= minRoundTripNanos > targetNanos;
     targetNanos +=
         (wasStarved ? STARVATION_EXTRA_NANOS : 0) + (roundHasPriority ? PRIORITY_EXTRA_NANOS : 0);
