@@ -1,4 +1,7 @@
 package dev.anabranch.tools.upgrade;
+import java.nio.file.StandardOpenOption;
+import dev.anabranch.tools.cluster.Polling;
+import com.google.common.util.concurrent.Uninterruptibles;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.util.Durations;
@@ -27,7 +30,8 @@ import java.util.stream.Stream;
  * Writes the fixture of {@link PreviousReleaseIT} with the servers of a given release: the data
  * directory and a backup of three one-node sites, and what each site's API showed.
  *
- * <p>Arguments: the release's directory, an empty working directory, and the ZIP file to create.
+ * <p>Arguments: the release's directory, an empty working directory, and the ZIP file to create. With a fourth,
+ * {@code unreconciled}, it writes the fixture of {@link UnreconciledReleaseIT} instead.
  */
 final class FixtureWriter {
   static final String NAMESPACE = "fixture";
@@ -48,18 +52,27 @@ final class FixtureWriter {
   public static void main(String[] arguments) throws IOException {
     Path release = Path.of(arguments[0]);
     Path workDirectory = Path.of(arguments[1]);
-    ClusterOptions options =
+    boolean isUnreconciled = arguments.length > 3 && arguments[3].equals("unreconciled");
+ClusterOptions options =
         ClusterOptions.newBuilder()
             .setInitialRelease(release)
             .setSize(3, 1)
+
             .setPartitionCount(PARTITION_COUNT)
             .addDefaultSetting("resources.log-segment-size", "1MiB")
-            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
-            .build();
+            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS).build();
     try (var archive = FileSystems.newFileSystem(Path.of(arguments[2]), Map.of("create", true));
         var cluster =
             LocalCluster.create(workDirectory, options, LocalCluster.Lifetime.THIS_PROCESS)) {
-      new FixtureWriter(cluster, archive.getPath("/")).writeFixture(release, workDirectory);
+      FixtureWriter writer = new FixtureWriter(cluster, archive.getPath("/"));
+      writer.connectClients();
+      writer.createNamespace();
+      if (isUnreconciled) {
+        writer.writeUnreconciledFixture(release, workDirectory);
+      } else {
+        writer.writeFixture(release, workDirectory);
+      }
+      writer.killAndCopySites();
     }
   }
 
@@ -81,12 +94,10 @@ final class FixtureWriter {
   }
 
   private void writeFixture(Path release, Path workDirectory) throws IOException {
-    connectClients();
-    createNamespace();
     writeFork();
     writeWorkflows();
     createSchedule();
-    restartSites();
+    restartSites("east");
     startWorkflow("due-timer").startTimer(Durations.fromSeconds(60));
     startWorkflow("running-workflow-task").startWorkflowTask();
     reports.waitUntilReplicated();
@@ -100,6 +111,63 @@ final class FixtureWriter {
     // After SIGKILL, this workflow is only in the write-ahead log of east.
     cluster.holdReplication("east");
     startWorkflow("log-tail").sendSignal("unflushed");
+  }
+
+  /** Central wins and dies before east's tail arrives, so no site re-injects its inputs. */
+  private void writeUnreconciledFixture(Path release, Path workDirectory) throws IOException {
+    if (release.toString().endsWith("0.3.0")) {
+      // Lets a losing branch start a child, as the earlier releases always do.
+      Path config = cluster.getDataDirectory("west").resolveSibling("node.yaml");
+      Files.writeString(config, Files.readString(config).replaceFirst("(?m)^reconciliation:.*", "reconciliation:\n  confirm-messages: false"));
+      restartSites("west");
+    }
+    writeOrphanAndLostSteps();
+    List<String> workflowIds = List.of("signaled", "updated", "canceled", "terminated");
+    workflowIds.forEach(this::startWorkflow);
+    reports.waitUntilReplicated();
+    cluster.holdReplication("east");
+    getWorkflow("east", "signaled").sendSignal("losing");
+    getWorkflow("east", "updated").sendAndAcceptUpdate("update input");
+    getWorkflow("east", "canceled").cancelWorkflow("cancel reason");
+    getWorkflow("east", "terminated").terminateWorkflow();
+    failOverByForce("central");
+    workflowIds.forEach(workflowId -> getWorkflow("central", workflowId).sendSignal("winning"));
+    Polling.waitUntil("west to have the winning branches", reports.timeout(),
+        () -> reports.describeNamespace("central").getLagsList().stream().anyMatch(lag -> lag.getSite().equals("west") && lag.getEntryCount() == 0));
+    cluster.kill("central");
+    cluster.heal();
+    for (String site : List.of("east", "west")) {
+      Polling.waitUntil("the pending inputs of " + site, reports.timeout(),
+          () -> reports.describeNamespace(site).getReconciliation().getPendingInputCount() >= workflowIds.size());
+      }
+createBackup(release, "west", workDirectory.resolve("backup-west"));
+  }
+
+  private void writeOrphanAndLostSteps() throws IOException {
+    List<String> workflowIds = List.of("parent", "lost-failure");
+    workflowIds.forEach(workflowId -> getWorkflow("west", workflowId).startWorkflow());
+    reports.waitUntilReplicated();
+    cluster.holdReplication("west");
+    getWorkflow("west", "parent").startChild("orphan");
+    getWorkflow("west", "orphan").scheduleActivity();
+    FixtureWorkflow losing = getWorkflow("west", "lost-failure");
+    losing.scheduleActivity();
+    losing.completeActivity(losing.startActivity().getTaskToken());
+    losing.scheduleActivity();
+    losing.failActivity(losing.startActivity().getTaskToken());
+    failOverByForce("east");
+    workflowIds.forEach(workflowId -> getWorkflow("east", workflowId).sendSignal("winning"));
+    cluster.heal();
+    reports.waitUntilReconciled();
+    // No call shows the delivery of the orphan's suspension.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+  }
+
+  private FixtureWorkflow getWorkflow(String site, String workflowId) {
+    return new FixtureWorkflow(getClient(site), workflowId);
+  }
+
+  private void killAndCopySites() throws IOException {
     for (String site : reports.sites()) {
       cluster.kill(site);
       copyDirectory(cluster.getDataDirectory(site), outputDirectory.resolve(site, "data"));
@@ -132,17 +200,17 @@ final class FixtureWriter {
     losing.completeActivity(losing.startActivity().getTaskToken());
     losing.sendSignal("losing");
     late.sendSignal("late");
-    var request =
-        FailoverNamespaceRequest.newBuilder()
-            .setNamespace(NAMESPACE)
-            .setTargetSite("east")
-            .setForce(true);
-    getClient("east").getAdminService().failoverNamespace(request.build());
-    reports.waitForActiveSite(List.of("east"));
+    failOverByForce("east");
     new FixtureWorkflow(getClient("east"), "forked").sendSignal("winning");
     new FixtureWorkflow(getClient("east"), "late").terminateWorkflow();
     cluster.heal();
     reports.waitUntilReconciled();
+  }
+
+  private void failOverByForce(String site) throws IOException {
+    var request = FailoverNamespaceRequest.newBuilder().setNamespace(NAMESPACE).setTargetSite(site).setForce(true);
+    getClient(site).getAdminService().failoverNamespace(request.build());
+    reports.waitForActiveSite(List.of(site));
   }
 
   private void writeWorkflows() throws IOException {
@@ -186,14 +254,13 @@ final class FixtureWriter {
   }
 
   /** A graceful stop flushes the rows to the store's files. */
-  private void restartSites() throws IOException {
+  private void restartSites(String activeSite) throws IOException {
     for (String site : reports.sites()) {
       cluster.stop(site);
       cluster.start(site);
       cluster.waitUntilReady(site);
     }
-    connectClients();
-    reports.waitForActiveSite(List.of("east"));
+    connectClients(); reports.waitForActiveSite(List.of(activeSite));
   }
 
   private void createBackup(Path release, String site, Path directory) throws IOException {

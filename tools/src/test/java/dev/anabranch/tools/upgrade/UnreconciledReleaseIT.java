@@ -1,0 +1,81 @@
+package dev.anabranch.tools.upgrade;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.reconciliation.DroppedInput;
+import dev.anabranch.server.node.ServerOptions;
+import dev.anabranch.tools.client.SiteClient;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens data in which an earlier release has left pending inputs and an orphan. */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+class UnreconciledReleaseIT extends ReleaseFixture {
+  UnreconciledReleaseIT(String release) {
+    super(release + "-unreconciled");
+  }
+
+  @Test
+  void dataDirectoriesAccountForEveryInputAndOrphan() throws IOException {
+    startSites("data", _ -> new ServerOptions(false, false));
+
+    assertInputsAreDeliveredOrListed();
+    assertOrphanRunsOnlyForItsParent();
+  }
+
+  @Test
+  void backupAccountsForEveryInputAndOrphan() throws IOException {
+    startSites("restored", site -> site.equals("west")
+        ? new ServerOptions(false, false, directory.resolve(site, "backup"), true, null)
+        : new ServerOptions(false, false));
+
+    assertInputsAreDeliveredOrListed();
+    assertOrphanRunsOnlyForItsParent();
+  }
+
+  private void assertInputsAreDeliveredOrListed() {
+    for (SiteClient client : clients.values()) {
+      assertThat(new FixtureWorkflow(client, "signaled").listSignalNames()).containsExactly("winning", "losing");
+      var request = ListLateSignalsRequest.newBuilder().setNamespace(client.getNamespace()).build();
+      List<DroppedInput> inputs = client.getAdminService().listLateSignals(request).getDroppedInputsList();
+      Map<String, String> contentsByWorkflowId =
+          Maps.transformValues(Maps.uniqueIndex(inputs, DroppedInput::getWorkflowId), input -> input.toByteString().toString(ISO_8859_1));
+      assertThat(contentsByWorkflowId).containsOnlyKeys("updated", "canceled", "terminated");
+      assertThat(contentsByWorkflowId.get("updated")).contains("update input");
+      assertThat(contentsByWorkflowId.get("canceled")).contains("cancel reason");
+      assertThat(contentsByWorkflowId.get("terminated")).contains("termination details");
+      for (String workflowId : contentsByWorkflowId.keySet()) {
+        assertThat(new FixtureWorkflow(client, workflowId).listEventTypes()).endsWith(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED);
+      }
+    }
+  }
+
+  private void assertOrphanRunsOnlyForItsParent() throws IOException {
+    SiteClient client = getClient(reports.waitForActiveSite(reports.sites()));
+    FixtureWorkflow orphan = new FixtureWorkflow(client, "orphan");
+    FixtureWorkflow parent = new FixtureWorkflow(client, "parent");
+    assertThat(orphan.listEventTypes()).contains(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED);
+    var poll = PollActivityTaskQueueRequest.newBuilder().setNamespace(client.getNamespace());
+    poll.getTaskQueueBuilder().setName("orphan");
+    assertThat(client.getWorkflowService().withDeadlineAfter(Duration.ofSeconds(5)).pollActivityTaskQueue(poll.build()).getActivityId())
+        .as("the dispatched activity of the orphan").isEmpty();
+
+    parent.startChild("orphan");
+    waitForEvent(parent, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED);
+    orphan.sendSignal("finish");
+    orphan.completeWorkflow();
+
+    waitForEvent(parent, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED);
+  }
+}
