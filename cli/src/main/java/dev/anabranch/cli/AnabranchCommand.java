@@ -1,8 +1,8 @@
 package dev.anabranch.cli;
-import dev.anabranch.cli.admin.UpgradeCommand;
 
 import dev.anabranch.cli.admin.NamespaceCommand;
 import dev.anabranch.cli.admin.RollbackCommand;
+import dev.anabranch.cli.admin.UpgradeCommand;
 import dev.anabranch.cli.admin.WorkflowCommand;
 import dev.anabranch.cli.backup.BackupCommand;
 import dev.anabranch.cli.server.DevCommand;
@@ -69,7 +69,8 @@ public final class AnabranchCommand {
             SiteCommand.class,
             NodeCommand.class,
             SecurityCommand.class,
-            BackupCommand.class, UpgradeCommand.class,
+            BackupCommand.class,
+            UpgradeCommand.class,
             NamespaceCommand.class,
             RollbackCommand.class,
             WorkflowCommand.class,

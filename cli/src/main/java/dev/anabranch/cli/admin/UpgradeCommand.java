@@ -19,12 +19,14 @@ public final class UpgradeCommand {
 
   @Command(
       name = "check",
-      description = "List what an upgrade of the site would drop or repeat. It changes nothing, and exits with 1 if the upgrade should wait.",
+      description =
+          "List what an upgrade of the site would drop or repeat. It changes nothing, and exits with 1 if the upgrade should wait.",
       footer = {"", "Example:", "  anabranch upgrade check --address east.example.com:7233"})
   static final class CheckCommand implements Callable<Integer> {
     @Option(
         names = "--offline",
-        description = "All sites will be stopped and upgraded together, which any earlier release allows.")
+        description =
+            "All sites will be stopped and upgraded together, which any earlier release allows.")
     private boolean isOffline;
 
     @Mixin private AdminOptions admin;
@@ -48,7 +50,10 @@ public final class UpgradeCommand {
             finding.workflowId().isEmpty() ? "" : ", workflow " + finding.workflowId(),
             finding.description());
       }
-      output.println(report.ready() ? "This site is ready for the upgrade." : "This site is not ready for the upgrade.");
+      output.println(
+          report.ready()
+              ? "This site is ready for the upgrade."
+              : "This site is not ready for the upgrade.");
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.anabranch.server.leader;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.server.migration.RollbackMigration;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.PartitionContext;
 import dev.anabranch.server.partition.TimerIndex;
@@ -87,7 +88,7 @@ public final class PartitionLeader implements GroupLeader {
             storedState,
             (replication, stored) ->
                 new PartitionLeader(session, context, replicationContext, replication, stored)
-                    .start(serviceFactories));
+                    .start(serviceFactories, stored));
   }
 
   public Partition getPartition() {
@@ -118,11 +119,15 @@ public final class PartitionLeader implements GroupLeader {
     replication.close();
   }
 
-  private PartitionLeader start(List<Function<Partition, ? extends GroupLeader>> serviceFactories) {
+  private PartitionLeader start(
+      List<Function<Partition, ? extends GroupLeader>> serviceFactories, StoredState stored) {
     serviceFactories.forEach(factory -> services.add(factory.apply(store)));
     store.start();
     retention.start();
     reconciliation.start();
+    if (stored.lastRollbackSequence() > 0) {
+      new RollbackMigration(store).start();
+    }
     replication.start(reconciliation.getTransitionSink());
     return this;
   }

@@ -43,7 +43,6 @@ public final class PartitionReconciliation {
   private final TransitionSink transitionSink;
   private final StatusCache statusCache;
   private final StalledSteps stalledSteps;
-  private final boolean hadRollbacks;
 
   /** By namespace ID. Repeating such a scan would skip the tombstones of a whole backlog again. */
   private final Map<String, Long> flagWriteCountsAtEmptyScan =
@@ -53,7 +52,6 @@ public final class PartitionReconciliation {
   public PartitionReconciliation(
       WorkflowStore store, PeerBranches peers, long lastRollbackSequence) {
     this.store = store;
-    this.hadRollbacks = lastRollbackSequence > 0;
     this.reconciler = new Reconciler(store, peers);
     this.statusCache =
         new StatusCache(store.getContext().getRuntime().getClock(), StatusReport::readStatus);
@@ -75,9 +73,6 @@ public final class PartitionReconciliation {
   public void start() {
     reconciler.start();
     stalledSteps.start();
-    if (hadRollbacks) {
-      new RiskBackfill(store).start();
-    }
   }
 
   public void close() {

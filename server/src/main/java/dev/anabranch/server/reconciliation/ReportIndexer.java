@@ -14,7 +14,7 @@ import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 
 /** Maintains the rows through which reports find repeated steps and dropped inputs. */
-final class ReportIndexer {
+public final class ReportIndexer {
   private final WorkflowStore store;
   private final LeaderSession session;
 
@@ -40,14 +40,14 @@ final class ReportIndexer {
     }
   }
 
-  static boolean isDropped(WorkflowInput input) {
+  public static boolean isDropped(WorkflowInput input) {
     InputReceipt receipt = input.getReceipt();
     return receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
         && !receipt.getFoundClosedRun()
         && !InputIds.isBetweenWorkflows(receipt.getInputId());
   }
 
-  static void writeInputRow(LeaderSession session, WorkflowKey key, WorkflowInput input) {
+  public static void writeInputRow(LeaderSession session, WorkflowKey key, WorkflowInput input) {
     session.put(
         WorkflowRows.getLateSignalKey(key, input.getReceipt().getInputId()), input.toByteArray());
   }

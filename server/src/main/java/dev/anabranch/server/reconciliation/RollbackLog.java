@@ -34,7 +34,7 @@ import java.util.Map;
  * <p>The first parts of a long tail commit before its switch, in another table. They are reported
  * only through the record that the switch stores, and expire like records if no switch follows.
  */
-final class RollbackLog {
+public final class RollbackLog {
 
   private static final long SEQUENCES_PER_MILLI = 1_000;
 
@@ -195,7 +195,7 @@ final class RollbackLog {
         .build();
   }
 
-  static RolledBackInput describeInput(WorkflowInput input) {
+  public static RolledBackInput describeInput(WorkflowInput input) {
     RolledBackInput.Builder description = RolledBackInput.newBuilder();
     if (input.getEvent().hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
       var initiation = input.getEvent().getStartChildWorkflowExecutionInitiatedEventAttributes();

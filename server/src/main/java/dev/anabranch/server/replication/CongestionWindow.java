@@ -85,7 +85,10 @@ final class CongestionWindow {
 
   private void finishRound(long nowNanos) {
     baselineNanos = Math.min(baselineNanos, minRoundTripNanos);
-    long targetNanos = baselineNanos + TARGET_QUEUE_NANOS + (long) (FAIRNESS_EXTRA_NANOS * Math.sqrt((double) MIN_BYTES / windowBytes));
+    long targetNanos =
+        baselineNanos
+            + TARGET_QUEUE_NANOS
+            + (long) (FAIRNESS_EXTRA_NANOS * Math.sqrt((double) MIN_BYTES / windowBytes));
     wasStarved &= minRoundTripNanos > targetNanos;
     targetNanos +=
         (wasStarved ? STARVATION_EXTRA_NANOS : 0) + (roundHasPriority ? PRIORITY_EXTRA_NANOS : 0);

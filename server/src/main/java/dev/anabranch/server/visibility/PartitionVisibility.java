@@ -22,6 +22,7 @@ import dev.anabranch.protocol.visibility.AwaitedVersions;
 import dev.anabranch.protocol.visibility.RunCounts;
 import dev.anabranch.protocol.visibility.RunList;
 import dev.anabranch.protocol.visibility.ScanRequest;
+import dev.anabranch.server.migration.AttributeBackfill;
 import dev.anabranch.server.partition.LagWindows;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;

@@ -51,7 +51,6 @@ public final class CheckRun {
   private final List<String> errors = new ArrayList<>();
   private DeploymentReports reports;
   private @Nullable Outage outage;
-  private long excusedEventCount;
 
   CheckRun(Deployment deployment, CheckWorkload workload, long seed, ProgressLog log) {
     this.deployment = deployment;
@@ -190,13 +189,8 @@ public final class CheckRun {
     workload.startExpiringWorkflows(waitForActiveSite(), WAIT_TIMEOUT);
   }
 
-  /** Call it when no node runs a release before 0.3.0 any more. Those show unstored events. */
-  public void excuseUnstoredEvents() {
-    excusedEventCount = workload.getUnstoredEventCount();
-  }
-
   void checkUnstoredEvents() {
-    long eventCount = workload.getUnstoredEventCount() - excusedEventCount;
+    long eventCount = workload.getUnstoredEventCount();
     if (eventCount > 0) {
       addError("history reads showed " + eventCount + " events that were not stored");
     }

@@ -1,15 +1,10 @@
 package dev.anabranch.tools.upgrade;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
-import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED;
-import io.temporal.api.update.v1.Acceptance;
-import com.google.common.util.concurrent.Futures;
-import com.google.protobuf.Any;
-import java.io.IOException;
 
+import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED;
+
+import com.google.common.util.concurrent.Futures;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Duration;
 import com.google.protobuf.util.Durations;
@@ -28,14 +23,20 @@ import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.update.v1.Acceptance;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import java.io.IOException;
 import java.util.List;
 
 /** A workflow on its own task queue, whose tasks the caller handles one call at a time. */
@@ -70,10 +71,10 @@ record FixtureWorkflow(SiteClient client, String workflowId) {
 
   @CanIgnoreReturnValue
   ByteString startWorkflowTask() {
-return pollWorkflowTask().getTaskToken();
-}
+    return pollWorkflowTask().getTaskToken();
+  }
 
-private PollWorkflowTaskQueueResponse pollWorkflowTask() {
+  private PollWorkflowTaskQueueResponse pollWorkflowTask() {
     var request =
         PollWorkflowTaskQueueRequest.newBuilder()
             .setNamespace(client.getNamespace())
@@ -136,38 +137,63 @@ private PollWorkflowTaskQueueResponse pollWorkflowTask() {
 
   void terminateWorkflow() {
     var request =
-        TerminateWorkflowExecutionRequest.newBuilder().setDetails(SdkPayloads.encodeValue("termination details"))
+        TerminateWorkflowExecutionRequest.newBuilder()
+            .setDetails(SdkPayloads.encodeValue("termination details"))
             .setNamespace(client.getNamespace())
             .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId));
     client.getWorkflowService().terminateWorkflowExecution(request.build());
   }
 
   void cancelWorkflow(String reason) {
-    var request = RequestCancelWorkflowExecutionRequest.newBuilder().setNamespace(client.getNamespace())
-        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId)).setRequestId("cancel").setReason(reason);
+    var request =
+        RequestCancelWorkflowExecutionRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+            .setRequestId("cancel")
+            .setReason(reason);
     client.getWorkflowService().requestCancelWorkflowExecution(request.build());
   }
 
   void sendAndAcceptUpdate(String input) throws IOException {
     var request = UpdateWorkflowExecutionRequest.newBuilder().setNamespace(client.getNamespace());
     request.getWorkflowExecutionBuilder().setWorkflowId(workflowId);
-    request.getWaitPolicyBuilder().setLifecycleStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED);
+    request
+        .getWaitPolicyBuilder()
+        .setLifecycleStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED);
     request.getRequestBuilder().getMetaBuilder().setUpdateId("update");
-    request.getRequestBuilder().getInputBuilder().setName("update").setArgs(SdkPayloads.encodeValue(input));
+    request
+        .getRequestBuilder()
+        .getInputBuilder()
+        .setName("update")
+        .setArgs(SdkPayloads.encodeValue(input));
     // The update then causes the next workflow task.
     startTimer(LONG_DURATION);
     var response = client.getFutureService().updateWorkflowExecution(request.build());
     PollWorkflowTaskQueueResponse task = pollWorkflowTask();
-    Acceptance acceptance = Acceptance.newBuilder().setAcceptedRequest(request.getRequest())
-        .setAcceptedRequestMessageId(task.getMessages(0).getId()).setAcceptedRequestSequencingEventId(task.getMessages(0).getEventId()).build();
-    var completion = RespondWorkflowTaskCompletedRequest.newBuilder().setNamespace(client.getNamespace()).setTaskToken(task.getTaskToken());
-    completion.addMessagesBuilder().setId("acceptance").setProtocolInstanceId("update").setBody(Any.pack(acceptance));
+    Acceptance acceptance =
+        Acceptance.newBuilder()
+            .setAcceptedRequest(request.getRequest())
+            .setAcceptedRequestMessageId(task.getMessages(0).getId())
+            .setAcceptedRequestSequencingEventId(task.getMessages(0).getEventId())
+            .build();
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setTaskToken(task.getTaskToken());
+    completion
+        .addMessagesBuilder()
+        .setId("acceptance")
+        .setProtocolInstanceId("update")
+        .setBody(Any.pack(acceptance));
     client.getWorkflowService().respondWorkflowTaskCompleted(completion.build());
     Futures.getChecked(response, IOException.class);
   }
 
   void failActivity(ByteString taskToken) {
-    var request = RespondActivityTaskFailedRequest.newBuilder().setNamespace(client.getNamespace()).setTaskToken(taskToken);
+    var request =
+        RespondActivityTaskFailedRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setTaskToken(taskToken);
     request.getFailureBuilder().getApplicationFailureInfoBuilder().setNonRetryable(true);
     client.getWorkflowService().respondActivityTaskFailed(request.build());
   }

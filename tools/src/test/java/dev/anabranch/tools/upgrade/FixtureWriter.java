@@ -1,9 +1,7 @@
 package dev.anabranch.tools.upgrade;
-import java.nio.file.StandardOpenOption;
-import dev.anabranch.tools.cluster.Polling;
-import com.google.common.util.concurrent.Uninterruptibles;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
@@ -12,6 +10,7 @@ import dev.anabranch.tools.client.DeploymentReports;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.Polling;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
@@ -30,8 +29,9 @@ import java.util.stream.Stream;
  * Writes the fixture of {@link PreviousReleaseIT} with the servers of a given release: the data
  * directory and a backup of three one-node sites, and what each site's API showed.
  *
- * <p>Arguments: the release's directory, an empty working directory, and the ZIP file to create. With a fourth,
- * {@code unreconciled}, it writes the fixture of {@link UnreconciledReleaseIT} instead.
+ * <p>Arguments: the release's directory, an empty working directory, and the ZIP file to create.
+ * With a fourth, {@code unreconciled}, it writes the fixture of {@link UnreconciledReleaseIT}
+ * instead.
  */
 final class FixtureWriter {
   static final String NAMESPACE = "fixture";
@@ -53,14 +53,14 @@ final class FixtureWriter {
     Path release = Path.of(arguments[0]);
     Path workDirectory = Path.of(arguments[1]);
     boolean isUnreconciled = arguments.length > 3 && arguments[3].equals("unreconciled");
-ClusterOptions options =
+    ClusterOptions options =
         ClusterOptions.newBuilder()
             .setInitialRelease(release)
             .setSize(3, 1)
-
             .setPartitionCount(PARTITION_COUNT)
             .addDefaultSetting("resources.log-segment-size", "1MiB")
-            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS).build();
+            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
+            .build();
     try (var archive = FileSystems.newFileSystem(Path.of(arguments[2]), Map.of("create", true));
         var cluster =
             LocalCluster.create(workDirectory, options, LocalCluster.Lifetime.THIS_PROCESS)) {
@@ -118,7 +118,11 @@ ClusterOptions options =
     if (release.toString().endsWith("0.3.0")) {
       // Lets a losing branch start a child, as the earlier releases always do.
       Path config = cluster.getDataDirectory("west").resolveSibling("node.yaml");
-      Files.writeString(config, Files.readString(config).replaceFirst("(?m)^reconciliation:.*", "reconciliation:\n  confirm-messages: false"));
+      Files.writeString(
+          config,
+          Files.readString(config)
+              .replaceFirst(
+                  "(?m)^reconciliation:.*", "reconciliation:\n  confirm-messages: false"));
       restartSites("west");
     }
     writeOrphanAndLostSteps();
@@ -132,15 +136,23 @@ ClusterOptions options =
     getWorkflow("east", "terminated").terminateWorkflow();
     failOverByForce("central");
     workflowIds.forEach(workflowId -> getWorkflow("central", workflowId).sendSignal("winning"));
-    Polling.waitUntil("west to have the winning branches", reports.timeout(),
-        () -> reports.describeNamespace("central").getLagsList().stream().anyMatch(lag -> lag.getSite().equals("west") && lag.getEntryCount() == 0));
+    Polling.waitUntil(
+        "west to have the winning branches",
+        reports.timeout(),
+        () ->
+            reports.describeNamespace("central").getLagsList().stream()
+                .anyMatch(lag -> lag.getSite().equals("west") && lag.getEntryCount() == 0));
     cluster.kill("central");
     cluster.heal();
     for (String site : List.of("east", "west")) {
-      Polling.waitUntil("the pending inputs of " + site, reports.timeout(),
-          () -> reports.describeNamespace(site).getReconciliation().getPendingInputCount() >= workflowIds.size());
-      }
-createBackup(release, "west", workDirectory.resolve("backup-west"));
+      Polling.waitUntil(
+          "the pending inputs of " + site,
+          reports.timeout(),
+          () ->
+              reports.describeNamespace(site).getReconciliation().getPendingInputCount()
+                  >= workflowIds.size());
+    }
+    createBackup(release, "west", workDirectory.resolve("backup-west"));
   }
 
   private void writeOrphanAndLostSteps() throws IOException {
@@ -208,7 +220,11 @@ createBackup(release, "west", workDirectory.resolve("backup-west"));
   }
 
   private void failOverByForce(String site) throws IOException {
-    var request = FailoverNamespaceRequest.newBuilder().setNamespace(NAMESPACE).setTargetSite(site).setForce(true);
+    var request =
+        FailoverNamespaceRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .setTargetSite(site)
+            .setForce(true);
     getClient(site).getAdminService().failoverNamespace(request.build());
     reports.waitForActiveSite(List.of(site));
   }
@@ -260,7 +276,8 @@ createBackup(release, "west", workDirectory.resolve("backup-west"));
       cluster.start(site);
       cluster.waitUntilReady(site);
     }
-    connectClients(); reports.waitForActiveSite(List.of(activeSite));
+    connectClients();
+    reports.waitForActiveSite(List.of(activeSite));
   }
 
   private void createBackup(Path release, String site, Path directory) throws IOException {

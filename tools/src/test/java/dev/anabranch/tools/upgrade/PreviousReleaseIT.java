@@ -5,19 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.FormatVersions;
-import dev.anabranch.server.config.Address;
-import dev.anabranch.server.config.NodeConfig;
-import dev.anabranch.server.config.NodeConfigBuilder;
 import dev.anabranch.server.node.ServerOptions;
-import dev.anabranch.server.node.ServerProcess;
 import dev.anabranch.tools.check.record.SdkPayloads;
-import dev.anabranch.tools.client.DeploymentReports;
 import dev.anabranch.tools.client.SiteClient;
-import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.Polling;
-import dev.anabranch.tools.cluster.Ports;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
@@ -25,34 +17,20 @@ import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import java.io.IOException;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
 import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the data directories and the backups that {@link FixtureWriter} wrote with each release.
  */
-@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0"})
-class PreviousReleaseIT {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+class PreviousReleaseIT extends ReleaseFixture {
   private static final ImmutableList<String> OPEN_WORKFLOW_IDS =
       ImmutableList.of(
           "forked",
@@ -64,36 +42,8 @@ class PreviousReleaseIT {
           "due-timer",
           "running-workflow-task");
 
-  private final List<ServerProcess> servers = new ArrayList<>();
-  private final List<NodeConfig.Site> sites = new ArrayList<>();
-  private final Map<String, SiteClient> clients = new HashMap<>();
-  private final DeploymentReports reports =
-      new DeploymentReports(ClusterOptions.SITE_NAMES, this::getClient, TIMEOUT);
-
-  @Parameter private String release;
-  @TempDir private Path directory;
-
-  @BeforeEach
-  void unpackFixture() throws IOException {
-    Path fixture = Path.of("src/test/fixtures/release-" + release + ".zip");
-    try (var archive = FileSystems.newFileSystem(fixture)) {
-      FixtureWriter.copyDirectory(archive.getPath("/"), directory);
-    }
-    int firstPort = Ports.findFreeRange(reports.sites().size());
-    for (String site : reports.sites()) {
-      Address address = new Address("127.0.0.1", firstPort + sites.size());
-      sites.add(
-          new NodeConfig.Site(site, List.of(new NodeConfig.SiteNode(site + "-1", address, null))));
-    }
-  }
-
-  @AfterEach
-  void stopSites() throws IOException {
-    clients.values().forEach(SiteClient::close);
-    for (ServerProcess server : servers) {
-      server.close();
-    }
-    servers.clear();
+  PreviousReleaseIT(String release) {
+    super(release);
   }
 
   @Test
@@ -126,50 +76,15 @@ class PreviousReleaseIT {
     continueWorkflows();
   }
 
-  private void startSites(String dataDirectoryName, Function<String, ServerOptions> optionsOfSite)
-      throws IOException {
-    for (String site : reports.sites()) {
-      NodeConfig config =
-          new NodeConfigBuilder(
-                  "local",
-                  new NodeId(site, site + "-1"),
-                  directory.resolve(site, dataDirectoryName),
-                  sites)
-              .setValue("partitions", FixtureWriter.PARTITION_COUNT)
-              .setValue("replicas", 1)
-              .setValue("listen.client", "127.0.0.1:0")
-              .setValue("listen.http", "127.0.0.1:0")
-              .setValue(
-                  "listen.peer",
-                  sites.get(servers.size()).nodes().getFirst().peerAddress().toString())
-              .setValue("membership.shutdown-timeout", "200ms")
-              .setValue("resources.store-memory", "96MiB")
-              .setValue("resources.log-segment-size", "1MiB")
-              .build();
-      servers.add(ServerProcess.start(config, optionsOfSite.apply(site)));
-      servers.getLast().initSite().join();
-      clients.put(
-          site,
-          new SiteClient(
-              "127.0.0.1:" + servers.getLast().getClientPort(), FixtureWriter.NAMESPACE));
-    }
-    for (String site : reports.sites()) {
-      Polling.waitUntil(
-          site + " to report the current format version",
-          TIMEOUT,
-          () ->
-              reports.describeNamespace(site).getDeploymentFormatVersion()
-                  == FormatVersions.CURRENT);
-    }
-    reports.waitForActiveSite(reports.sites());
-    reports.waitUntilReconciled();
-  }
-
   private void assertRecordedResponses() throws IOException {
     SoftAssertions assertions = new SoftAssertions();
     for (String site : reports.sites()) {
       JsonNode expected =
           ApiSnapshot.JSON.readTree(directory.resolve(site, "expected.json").toFile());
+      if (refilledSites.contains(site)) {
+        // Rollback records are local to a site, so they are dropped with its rows.
+        expected.properties().removeIf(response -> response.getKey().startsWith("rollback "));
+      }
       assertContainsFields(assertions, site, ApiSnapshot.readSnapshot(getClient(site)), expected);
     }
     assertions.assertAll();
@@ -270,16 +185,5 @@ class PreviousReleaseIT {
     List<String> expectedNames = workflow.listSignalNames();
     workflow.sendSignal(name);
     assertThat(workflow.listSignalNames()).containsOnlyOnce(name).isEqualTo(expectedNames);
-  }
-
-  private static void waitForEvent(FixtureWorkflow workflow, EventType type) throws IOException {
-    Polling.waitUntil(
-        type + " in " + workflow.workflowId(),
-        TIMEOUT,
-        () -> workflow.listEventTypes().contains(type));
-  }
-
-  private SiteClient getClient(String site) {
-    return Objects.requireNonNull(clients.get(site));
   }
 }

@@ -1,31 +1,21 @@
 package dev.anabranch.tools.upgrade;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.ImmutableList;
-import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.admin.DropNamespaceRowsRequest;
 import dev.anabranch.server.config.Address;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.config.NodeConfigBuilder;
 import dev.anabranch.server.node.ServerOptions;
 import dev.anabranch.server.node.ServerProcess;
-import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.client.DeploymentReports;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.Polling;
 import dev.anabranch.tools.cluster.Ports;
 import io.temporal.api.enums.v1.EventType;
-import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
-import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import java.io.IOException;
 import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,15 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs this release on an archive that {@link FixtureWriter} wrote with an earlier one. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -55,10 +40,15 @@ abstract class ReleaseFixture {
   final DeploymentReports reports =
       new DeploymentReports(ClusterOptions.SITE_NAMES, this::getClient, TIMEOUT);
 
+  /** The restored sites whose backups were not chosen, and which have dropped their rows. */
+  final List<String> refilledSites = new ArrayList<>();
+
   private final String archiveName;
   @TempDir Path directory;
 
-ReleaseFixture(String archiveName) { this.archiveName = archiveName; }
+  ReleaseFixture(String archiveName) {
+    this.archiveName = archiveName;
+  }
 
   @BeforeEach
   void unpackFixture() throws IOException {
@@ -118,7 +108,17 @@ ReleaseFixture(String archiveName) { this.archiveName = archiveName; }
               reports.describeNamespace(site).getDeploymentFormatVersion()
                   == FormatVersions.CURRENT);
     }
-    reports.waitForActiveSite(reports.sites());
+    SiteClient client = getClient(reports.waitForActiveSite(reports.sites()));
+    for (String site : client.describeNamespace().getNamespace().getExcludedSitesList()) {
+      refilledSites.add(site);
+      client
+          .getAdminService()
+          .dropNamespaceRows(
+              DropNamespaceRowsRequest.newBuilder()
+                  .setNamespace(FixtureWriter.NAMESPACE)
+                  .setSite(site)
+                  .build());
+    }
     reports.waitUntilReconciled();
   }
 

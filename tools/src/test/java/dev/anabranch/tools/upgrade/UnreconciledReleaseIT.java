@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.DroppedInput;
 import dev.anabranch.server.node.ServerOptions;
@@ -12,6 +13,7 @@ import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -36,9 +38,12 @@ class UnreconciledReleaseIT extends ReleaseFixture {
 
   @Test
   void backupAccountsForEveryInputAndOrphan() throws IOException {
-    startSites("restored", site -> site.equals("west")
-        ? new ServerOptions(false, false, directory.resolve(site, "backup"), true, null)
-        : new ServerOptions(false, false));
+    startSites(
+        "restored",
+        site ->
+            site.equals("west")
+                ? new ServerOptions(false, false, directory.resolve(site, "backup"), true, null)
+                : new ServerOptions(false, false));
 
     assertInputsAreDeliveredOrListed();
     assertOrphanRunsOnlyForItsParent();
@@ -46,19 +51,33 @@ class UnreconciledReleaseIT extends ReleaseFixture {
 
   private void assertInputsAreDeliveredOrListed() {
     for (SiteClient client : clients.values()) {
-      assertThat(new FixtureWorkflow(client, "signaled").listSignalNames()).containsExactly("winning", "losing");
-      var request = ListLateSignalsRequest.newBuilder().setNamespace(client.getNamespace()).build();
-      List<DroppedInput> inputs = client.getAdminService().listLateSignals(request).getDroppedInputsList();
+      assertThat(new FixtureWorkflow(client, "signaled").listSignalNames())
+          .containsExactly("winning", "losing");
+      List<DroppedInput> inputs = listDroppedInputs(client);
       Map<String, String> contentsByWorkflowId =
-          Maps.transformValues(Maps.uniqueIndex(inputs, DroppedInput::getWorkflowId), input -> input.toByteString().toString(ISO_8859_1));
+          Maps.transformValues(
+              Maps.uniqueIndex(inputs, DroppedInput::getWorkflowId),
+              input -> input.toByteString().toString(ISO_8859_1));
       assertThat(contentsByWorkflowId).containsOnlyKeys("updated", "canceled", "terminated");
       assertThat(contentsByWorkflowId.get("updated")).contains("update input");
       assertThat(contentsByWorkflowId.get("canceled")).contains("cancel reason");
       assertThat(contentsByWorkflowId.get("terminated")).contains("termination details");
       for (String workflowId : contentsByWorkflowId.keySet()) {
-        assertThat(new FixtureWorkflow(client, workflowId).listEventTypes()).endsWith(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED);
+        assertThat(new FixtureWorkflow(client, workflowId).listEventTypes())
+            .endsWith(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED);
       }
     }
+  }
+
+  private static List<DroppedInput> listDroppedInputs(SiteClient client) {
+    List<DroppedInput> inputs = new ArrayList<>();
+    var request = ListLateSignalsRequest.newBuilder().setNamespace(client.getNamespace());
+    do {
+      var page = client.getAdminService().listLateSignals(request.build());
+      inputs.addAll(page.getDroppedInputsList());
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    return inputs;
   }
 
   private void assertOrphanRunsOnlyForItsParent() throws IOException {
@@ -66,14 +85,22 @@ class UnreconciledReleaseIT extends ReleaseFixture {
     FixtureWorkflow orphan = new FixtureWorkflow(client, "orphan");
     FixtureWorkflow parent = new FixtureWorkflow(client, "parent");
     assertThat(orphan.listEventTypes()).contains(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED);
+    // The upgrade steps start workers later than this. No call shows a suspension.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
     var poll = PollActivityTaskQueueRequest.newBuilder().setNamespace(client.getNamespace());
     poll.getTaskQueueBuilder().setName("orphan");
-    assertThat(client.getWorkflowService().withDeadlineAfter(Duration.ofSeconds(5)).pollActivityTaskQueue(poll.build()).getActivityId())
-        .as("the dispatched activity of the orphan").isEmpty();
+    assertThat(
+            client
+                .getWorkflowService()
+                .withDeadlineAfter(Duration.ofSeconds(5))
+                .pollActivityTaskQueue(poll.build())
+                .getActivityId())
+        .as("the dispatched activity of the orphan")
+        .isEmpty();
 
     parent.startChild("orphan");
     waitForEvent(parent, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED);
-    orphan.sendSignal("finish");
+    orphan.completeActivity(orphan.startActivity().getTaskToken());
     orphan.completeWorkflow();
 
     waitForEvent(parent, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED);

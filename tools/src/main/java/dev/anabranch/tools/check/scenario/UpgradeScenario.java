@@ -63,7 +63,6 @@ public record UpgradeScenario(Path previousRelease) implements Scenario {
           run.getReports().timeout(),
           () -> getFormatVersion(run, site) == FormatVersions.CURRENT);
     }
-    run.excuseUnstoredEvents();
     forkWorkflows(cluster, run, lastSite);
   }
 

@@ -42,7 +42,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Turns the successful calls of clients and workers into observations. Thread-safe. */
 public final class Recorder {
-  /** Marks the unstored events that releases before 0.3.0 show, as during an upgrade. */
+  /** Marks an event that a history read has shown although it was not stored. */
   private static final long UNSTORED_TASK_ID = -1;
 
   private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();

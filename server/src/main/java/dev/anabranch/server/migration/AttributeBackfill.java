@@ -1,4 +1,4 @@
-package dev.anabranch.server.visibility;
+package dev.anabranch.server.migration;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -35,9 +35,9 @@ import java.util.function.BiConsumer;
 /**
  * Derives the worker builds and task problems of the runs that releases before 0.4.0 stored, once
  * per partition. It reads the history of each workflow's latest run, at the pace of background
- * work.
+ * work. The same scan finds the {@link StoredOrphans}.
  */
-final class AttributeBackfill {
+public final class AttributeBackfill {
   private static final int MAX_PAGE_COST = 256;
   private static final int COST_PER_WORKFLOW = 8;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -45,6 +45,7 @@ final class AttributeBackfill {
   private final Partition partition;
   private final LeaderSession session;
   private final BiConsumer<WorkflowKey, RunChange> indexer;
+  private final StoredOrphans orphans;
 
   /** What the history up to {@code tipId} shows of a run whose state then had {@code oldBuilds}. */
   private record Amendment(
@@ -52,20 +53,27 @@ final class AttributeBackfill {
 
   private static final class Page {
     final List<Amendment> amendments = new ArrayList<>();
+    final List<WorkflowKey> orphanParents = new ArrayList<>();
     int cost;
 
     /** Empty after the last page. */
     byte[] nextKey = {};
   }
 
-  AttributeBackfill(Partition partition, BiConsumer<WorkflowKey, RunChange> indexer) {
+  public AttributeBackfill(Partition partition, BiConsumer<WorkflowKey, RunChange> indexer) {
     this.partition = partition;
     this.session = partition.getSession();
     this.indexer = indexer;
+    this.orphans = new StoredOrphans(partition);
   }
 
-  /** Continues at the stored cursor. */
-  void start() {
+  /** Call it from a service's factory. */
+  public void start() {
+    orphans.start();
+    continueAtStoredCursor();
+  }
+
+  private void continueAtStoredCursor() {
     byte[] firstKey = PartitionTable.WORKFLOW_HEAD.startKey().build();
     continueAt(
         session.read(reader -> Objects.requireNonNullElse(reader.get(getCursorKey()), firstKey)));
@@ -82,7 +90,7 @@ final class AttributeBackfill {
         },
         failure -> {
           Failures.reportFailure("the backfill of search attributes", failure);
-          session.getLoop().schedule(RETRY_DELAY, this::start);
+          session.getLoop().schedule(RETRY_DELAY, this::continueAtStoredCursor);
         });
   }
 
@@ -101,6 +109,7 @@ final class AttributeBackfill {
                                 page.amendments.stream().map(this::amendRun).toList()))
                     .thenApply(
                         _ -> {
+                          page.orphanParents.forEach(orphans::addParent);
                           session.put(getCursorKey(), page.nextKey);
                           return page.nextKey;
                         }));
@@ -131,6 +140,9 @@ final class AttributeBackfill {
       throw createConflictError(rows.getKey());
     }
     WorkflowState state = WorkflowLoader.loadState(rows);
+    if (!StoredOrphans.listKeptOrphans(state).isEmpty()) {
+      page.orphanParents.add(rows.getKey());
+    }
     RunState run = state.getRun();
     if (run.getPreviousStartedEventId() == 0 && run.getTaskFailureCount() == 0) {
       return;
