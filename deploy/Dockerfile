@@ -11,4 +11,5 @@ ENV PATH=/opt/anabranch/bin:$PATH ANABRANCH_JAVA_OPTS=-XX:MaxRAMPercentage=50
 VOLUME /var/lib/anabranch
 EXPOSE 7233 7234 7235
 ENTRYPOINT ["anabranch"]
+# The nodes of a new site wait for one `anabranch site init`.
 CMD ["server", "--config", "/etc/anabranch/node.yaml"]

@@ -1,5 +1,7 @@
 # Three sites of three nodes. Every machine uses this file, and names itself in the environment:
 #   ANABRANCH_SITE=east ANABRANCH_NODE=east-1
+# After the first start of a site's nodes, found the site once:
+#   anabranch site init east --address east-1.example.com:7233
 # docs/configuration.md describes the keys, and docs/deployment.md the set-up.
 deployment: production
 data-directory: /var/lib/anabranch

@@ -95,7 +95,9 @@ final class CutLinkTest {
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(nodes.subList(3, 5)).filteredOn(CutLinkTest::isHealthy).hasSize(1);
-    scenario.getNodes().stream().filter(SimulatedNode::isReady).forEach(SimulatedNode::enableHealthChecks);
+    scenario.getNodes().stream()
+        .filter(SimulatedNode::isReady)
+        .forEach(SimulatedNode::enableHealthChecks);
     scenario.getSite("east").startWorker();
     for (int index : List.of(0, 1, 3, 4)) {
       if (index < 2 || isHealthy(nodes.get(index))) {
@@ -119,7 +121,9 @@ final class CutLinkTest {
     }
 
     assertThat(nodes.subList(3, 5)).anyMatch(node -> !isHealthy(node));
-    scenario.getNodes().stream().filter(SimulatedNode::isReady).forEach(SimulatedNode::enableHealthChecks);
+    scenario.getNodes().stream()
+        .filter(SimulatedNode::isReady)
+        .forEach(SimulatedNode::enableHealthChecks);
     scenario.getSite("east").startWorker();
     assertThat(nodes.stream().filter(CutLinkTest::isHealthy))
         .hasSize(3)
