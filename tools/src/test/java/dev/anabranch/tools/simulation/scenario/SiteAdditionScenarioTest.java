@@ -80,12 +80,10 @@ final class SiteAdditionScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void onlySiteServesAfterItsRestartIfTheAddedSiteWasFoundedFirst(int nodeCount) {
-    ScenarioOptions options =
-        ScenarioOptions.DEFAULT.withSites(SITES.subList(0, 1)).withNodesPerSite(nodeCount);
-    ScenarioOptions extended = options.withSites(SITES.subList(0, 2));
-    Scenario scenario = Scenario.start(options);
+    ScenarioOptions extended =
+        ScenarioOptions.DEFAULT.withSites(SITES.subList(0, 2)).withNodesPerSite(nodeCount);
+    Scenario scenario = startOnlySite(extended);
     SimulatedSite east = scenario.getSite("east");
-    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
     // The handshake refuses a site that the configuration lacks.
     NetworkFault refusal = east.isolate();
     SimulatedSite added = scenario.addSite(extended);
@@ -107,12 +105,10 @@ final class SiteAdditionScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void onlySiteThatRestartsAsAWholeWaitsForTheAddedSite(int nodeCount) {
-    ScenarioOptions options =
-        ScenarioOptions.DEFAULT.withSites(SITES.subList(0, 1)).withNodesPerSite(nodeCount);
-    ScenarioOptions extended = options.withSites(SITES.subList(0, 2));
-    Scenario scenario = Scenario.start(options);
+    ScenarioOptions extended =
+        ScenarioOptions.DEFAULT.withSites(SITES.subList(0, 2)).withNodesPerSite(nodeCount);
+    Scenario scenario = startOnlySite(extended);
     SimulatedSite east = scenario.getSite("east");
-    east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
 
     east.killNodes();
     east.getNodes().forEach(node -> node.setConfig(extended.createConfig(node.getNodeId())));
@@ -131,5 +127,11 @@ final class SiteAdditionScenarioTest {
     east.getClient().sendSignal(signal);
     east.startWorker();
     east.getClient().awaitResult("shipment");
+  }
+
+  private static Scenario startOnlySite(ScenarioOptions options) {
+    Scenario scenario = Scenario.start(options.withSites(SITES.subList(0, 1)));
+    scenario.getSite("east").getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+    return scenario;
   }
 }
