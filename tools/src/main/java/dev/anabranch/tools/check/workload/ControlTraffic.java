@@ -1,5 +1,7 @@
 package dev.anabranch.tools.check.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.anabranch.tools.check.record.ControlRecord;
 import dev.anabranch.tools.check.record.ControlRecord.StepExecution;
 import dev.anabranch.tools.check.record.FinalRun;
@@ -111,8 +113,8 @@ final class ControlTraffic implements AutoCloseable {
       ActivityInfo info = Activity.getExecutionContext().getInfo();
       executions.add(
           new StepExecution(
-              info.getWorkflowId(),
-              info.getWorkflowRunId(),
+              requireNonNull(info.getWorkflowId()),
+              requireNonNull(info.getWorkflowRunId()),
               input,
               info.getScheduledTimestamp(),
               info.getStartedTimestamp()));

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.environment.Scheduler;
@@ -126,7 +127,7 @@ final class ControlOperationInvariant implements Invariant {
     String runId = write.runId();
     return switch (write.kind()) {
       case SIGNAL, ACTIVITY_OPTIONS, JOB_CHANGE -> isEffect;
-      case START, RESET -> isEffect.and(tip -> tip.getRuns().containsKey(getNewRunId(call)));
+      case START, RESET -> tip -> startsRun(tip, getNewRunId(call), write);
       case UPDATE -> findUpdateCondition(WriteLog.getUpdateResponse(call), isEffect);
       case TERMINATION -> wasTip.and(tip -> !isOpen(tip, runId));
       case CANCELLATION -> wasTip.and(tip -> !isOpen(tip, runId) || isCancelRequested(tip));
@@ -156,6 +157,20 @@ final class ControlOperationInvariant implements Invariant {
             .filter(transition -> transition.getCommitNanos() < startNanos)
             .findFirst();
     return transition -> firstTip.filter(tip -> tip.outranks(transition)).isEmpty();
+  }
+
+  /** A retry starts a second run if the first one and a later one have been deleted. */
+  private static boolean startsRun(StoredTransition transition, String runId, ClientWrite write) {
+    Optional<String> firstRunId =
+        transition.getBranch().stream()
+            .flatMap(ancestor -> ancestor.getRecords().stream())
+            .map(TransitionRecord::getRunStarted)
+            .filter(
+                run -> run.getRequestId().equals(write.id()) && run.getLineage().getRunIndex() == 0)
+            .map(RunStarted::getRunId)
+            .filter(Predicate.not(transition.getDeletedRunIds()::contains))
+            .findFirst();
+    return firstRunId.filter(runId::equals).isPresent();
   }
 
   private static String getNewRunId(CallRecord call) {
