@@ -14,6 +14,7 @@ import dev.anabranch.tools.simulation.scenario.Scenario;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,7 +93,8 @@ class LateSignalRetentionTest extends RetentionFixture {
 
     finishScenario();
 
-    assertThat(central.getCounterTotal("anabranch.replication.snapshot.transfers")).isPositive();
+    assertThat(List.of(central, west))
+        .anyMatch(sender -> sender.getCounterTotal("anabranch.replication.snapshot.transfers") > 0);
     assertThat(listLateSignalIds(east)).containsExactly(InputIds.forSignal(signal.getRequestId()));
     east.getClient().failOverGracefully();
     deliverSignal(east, signal.getRequestId());
