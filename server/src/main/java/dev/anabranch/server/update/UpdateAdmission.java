@@ -40,7 +40,7 @@ final class UpdateAdmission {
   private final String receiptKey;
   private final boolean isRepeatOnly;
 
-  private sealed interface Attempt {}
+  sealed interface Attempt {}
 
   private record NotStored() implements Attempt {}
 

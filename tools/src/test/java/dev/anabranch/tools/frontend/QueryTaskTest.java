@@ -253,7 +253,13 @@ class QueryTaskTest {
     var poll = startCorePoll();
     Futures.logUnexpectedFailure(startQuery(client));
 
-    assertThat(scenario.getScheduler().awaitResult(poll).getQueriesCount()).isOne();
+    PollWorkflowTaskQueueResponse task = scenario.getScheduler().awaitResult(poll);
+    var completion = worker.createCompletion(task);
+    completion.getCapabilitiesBuilder().setDiscardSpeculativeWorkflowTaskWithEvents(true);
+    worker.completeTask(completion);
+
+    assertThat(task.getQueriesCount()).isOne();
+    assertThat(client.getHistory(WORKFLOW_ID, "")).hasSize(5);
   }
 
   @Test

@@ -224,9 +224,11 @@ class RepeatedUpdateTest {
     var byFirstRunId = update.toBuilder().setFirstExecutionRunId(earlierRunId);
     assertThat(sendUpdate(byFirstRunId.build()).getUpdateRef().getWorkflowExecution().getRunId())
         .isEqualTo(earlierRunId);
-    byFirstRunId.getRequestBuilder().getMetaBuilder().setUpdateId("only-in-the-later-chain");
-    sendUpdate(byFirstRunId.clone().clearFirstExecutionRunId().build());
-    assertFailsWith(Code.NOT_FOUND, () -> sendUpdate(byFirstRunId.build()));
+    var laterUpdate = requests.createUpdate(WORKFLOW_ID, "hold");
+    sendUpdate(laterUpdate);
+    assertFailsWith(
+        Code.NOT_FOUND,
+        () -> sendUpdate(laterUpdate.toBuilder().setFirstExecutionRunId(earlierRunId).build()));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -21,7 +22,10 @@ class WorkerCacheCasesTest extends ThreeSiteFixture {
   void openRunIsQueriedThroughAWorkflowTaskWhileReplicationIsHeld() {
     east.startWorker(WorkerOptions.CORE);
     east.holdReplication();
-    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    // The query would wait for confirmation if the last workflow task had no command.
+    east.getClient()
+        .startWorkflow(
+            WORKFLOW_ID, new Step.AwaitSignal("tracking"), new Step.Sleep(Duration.ofHours(1)));
     awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
     String signal = sendSignal(east, "tracking");
     List<HistoryEvent> history = awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
@@ -30,7 +34,10 @@ class WorkerCacheCasesTest extends ThreeSiteFixture {
     assertThat(east.getClient().queryWorkflow(WORKFLOW_ID)).isEqualTo(signal);
 
     assertThat(scenario.getLedger().getTransitionCount()).isGreaterThan(transitionCount);
-    assertThat(east.getClient().getHistory(WORKFLOW_ID, "")).isEqualTo(history);
+    // The simulated worker cannot discard a task that follows commands, so its events are recorded.
+    assertThat(east.getClient().getHistory(WORKFLOW_ID, ""))
+        .containsAll(history)
+        .hasSize(history.size() + 3);
   }
 
   @Test
