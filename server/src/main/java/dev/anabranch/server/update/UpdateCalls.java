@@ -182,7 +182,10 @@ public final class UpdateCalls {
               }
               return completedFuture(method.toRepeatOnly())
                   .thenCompose(repeat -> router.callWorkflow(repeat, key, request, context))
-                  .exceptionally(UpdateCalls::reportFailedLookup)
+                  .exceptionally(
+                      lookupFailure -> {
+                        throw translateLookupFailure(lookupFailure);
+                      })
                   .thenApply(
                       response -> {
                         if (response.getSerializedSize() == 0) {
@@ -194,9 +197,9 @@ public final class UpdateCalls {
   }
 
   /** The lookup can exceed a limit too, and a site of release 0.3.0 lacks its method. */
-  private static <R> R reportFailedLookup(Throwable failure) {
+  private static ApiException translateLookupFailure(Throwable failure) {
     ApiException error = ApiException.fromFailure(failure);
-    throw error.getCode() == Code.RESOURCE_EXHAUSTED || error.getCode() == Code.UNIMPLEMENTED
+    return error.getCode() == Code.RESOURCE_EXHAUSTED || error.getCode() == Code.UNIMPLEMENTED
         ? new ApiException(Code.UNAVAILABLE, error.getStatus().getMessage())
         : error;
   }
