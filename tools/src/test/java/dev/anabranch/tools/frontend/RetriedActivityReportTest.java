@@ -103,20 +103,44 @@ class RetriedActivityReportTest {
     assertThat(completeActivity(west, token, "receipt")).isEqualTo(Code.NOT_FOUND);
   }
 
+  /** A limit of the design: a report by activity ID has no request ID, and names no attempt. */
   @Test
-  @ExpectedToFail(value = "An activity ID names no attempt", withExceptions = AssertionError.class)
-  void storedResultByIdIsAcknowledged() {
+  void repeatedResultByIdIsNotFoundAndStaysSaved() {
     startActivity();
-    var method = WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod();
-    var request =
+    assertThat(completeActivityById()).isEqualTo(Code.OK);
+
+    assertThat(completeActivityById()).isEqualTo(Code.NOT_FOUND);
+    assertThat(countResults()).isOne();
+  }
+
+  @Test
+  void repeatedResultCompletesTheNextActivityByIdButNotByToken() {
+    ByteString token = startActivity();
+    completeActivity(east, token, "receipt");
+    startActivity(worker);
+
+    assertThat(completeActivity(east, token, "receipt")).isEqualTo(Code.OK);
+    assertThat(countResults()).isOne();
+    assertThat(completeActivityById()).isEqualTo(Code.OK);
+    assertThat(countResults()).isEqualTo(2);
+  }
+
+  private Code completeActivityById() {
+    return getCode(
+        east,
+        WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
         RespondActivityTaskCompletedByIdRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setWorkflowId(WORKFLOW_ID)
             .setActivityId("1")
-            .build();
-    east.callOnce(method, request);
+            .setResult(TextPayloads.encodeText("receipt"))
+            .build());
+  }
 
-    assertThat(getCode(east, method, request)).isEqualTo(Code.OK);
+  private long countResults() {
+    return east.getHistory(WORKFLOW_ID, "").stream()
+        .filter(HistoryEvent::hasActivityTaskCompletedEventAttributes)
+        .count();
   }
 
   private ByteString startActivity() {

@@ -219,6 +219,42 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
     assertThat(listLateSignalIds(west)).isEmpty();
   }
 
+  /** A limit of the design: only the request ID tells a repeat from a new, equal signal. */
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 2"})
+  void repeatedSignalIsDeliveredOncePerRequestId(boolean keepsRequestId, int expectedCount) {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().sendSignal(signal);
+    west.getClient().failOverByForce();
+
+    west.getClient().sendSignal(keepsRequestId ? signal : createRepeatWithNewRequestId());
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(getSignals(west)).hasSize(expectedCount).containsOnly(signal.getRequestId());
+  }
+
+  @Test
+  void refusalUnderANewRequestIdDoesNotCoverTheStrandedAttempt() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().sendSignal(signal);
+    west.getClient().failOverByForce();
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+
+    assertThat(awaitCode(getSignalWorkflowExecutionMethod(), createRepeatWithNewRequestId()))
+        .isEqualTo(Code.NOT_FOUND);
+
+    west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+  }
+
+  private SignalWorkflowExecutionRequest createRepeatWithNewRequestId() {
+    return signal.toBuilder().setRequestId("repeat").build();
+  }
+
   @Test
   void refusedSignalWithStartReopensNoRun() {
     var request =
