@@ -22,7 +22,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An SDK repeats a report on an activity whose reply it has not received. */
 class RetriedActivityReportTest {
