@@ -158,7 +158,13 @@ interface RollbackRecord {
   eventCount: string;
   steps: { activityType: string; outcome: string }[];
   unfinishedSteps: { activityType: string; outcome: string }[];
-  inputs: { eventType: string; signalName: string; outcome: string; reopenedRun: boolean; child?: LostChild }[];
+  inputs: {
+    eventType: string;
+    signalName: string;
+    outcome: string;
+    reopenedRun: boolean;
+    child?: LostChild;
+  }[];
 }
 
 interface LostChild {
