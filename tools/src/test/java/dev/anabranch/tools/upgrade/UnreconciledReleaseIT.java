@@ -85,7 +85,7 @@ class UnreconciledReleaseIT extends ReleaseFixture {
     FixtureWorkflow orphan = new FixtureWorkflow(client, "orphan");
     FixtureWorkflow parent = new FixtureWorkflow(client, "parent");
     assertThat(orphan.listEventTypes()).contains(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED);
-    // The upgrade steps start workers later than this. No call shows a suspension.
+    // A background scan suspends an orphan of 0.1.0, and no call shows a suspension.
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
     var poll = PollActivityTaskQueueRequest.newBuilder().setNamespace(client.getNamespace());
     poll.getTaskQueueBuilder().setName("orphan");
