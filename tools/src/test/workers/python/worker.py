@@ -23,6 +23,7 @@ class ConcatenateSignals:
 
     def __init__(self) -> None:
         self._text = ""
+        self._timers: list[asyncio.Task[None]] = []
 
     @workflow.run
     async def run_workflow(self) -> str:
@@ -37,6 +38,9 @@ class ConcatenateSignals:
     @workflow.signal(name="append")
     def append_text(self, suffix: str) -> None:
         self._text += suffix
+        if not suffix.endswith("."):
+            # A query is answered under lag only if the last workflow task had a command.
+            self._timers.append(asyncio.create_task(workflow.sleep(timedelta(days=1))))
 
     @workflow.query(name="getText")
     def get_text(self) -> str:

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.sdk;
 
+import io.temporal.api.history.v1.HistoryEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -71,7 +72,7 @@ class ShipmentExampleIT {
     sites.waitUntilReplicated("central");
 
     sites.getCluster().holdReplication("central");
-    trackShipments("central", List.of("Singapore", "Colombo", "Suez"));
+    strandTracking("central", "Suez", /* expectedStepCount= */ 6);
     sites.failOver("east", /* force= */ true);
     trackShipments("east", List.of("Singapore", "Colombo", "Rotterdam"));
     sites.getCluster().heal();
@@ -100,7 +101,18 @@ class ShipmentExampleIT {
     waitForRoute(site, expectedRoute);
   }
 
-  private void waitForRoute(String site, List<String> expectedRoute) throws IOException {
+  /** Reads the history, because a query of these workflows waits while replication is held. */
+private void strandTracking(String site, String location, int expectedStepCount) throws IOException {
+for (String id : programsById.keySet()) {
+processes.runProgram(id, getProgram(id, site), "track", id, location);
+sites.waitUntil("the notice of %s for %s".formatted(location, id), () -> {
+List<HistoryEvent> history = sites.getSiteClient(site).readHistory(id, "");
+return history.stream().filter(HistoryEvent::hasActivityTaskCompletedEventAttributes).count() == expectedStepCount && history.getLast().hasWorkflowTaskCompletedEventAttributes();
+});
+}
+}
+
+private void waitForRoute(String site, List<String> expectedRoute) throws IOException {
     for (String id : programsById.keySet()) {
       var workflow = sites.getClient(site).newUntypedWorkflowStub(id);
       sites.waitUntil(
