@@ -1,6 +1,5 @@
 package dev.anabranch.tools.sdk;
 
-import io.temporal.api.history.v1.HistoryEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +9,7 @@ import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.sdk.SdkProcesses.Program;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -102,17 +102,24 @@ class ShipmentExampleIT {
   }
 
   /** Reads the history, because a query of these workflows waits while replication is held. */
-private void strandTracking(String site, String location, int expectedStepCount) throws IOException {
-for (String id : programsById.keySet()) {
-processes.runProgram(id, getProgram(id, site), "track", id, location);
-sites.waitUntil("the notice of %s for %s".formatted(location, id), () -> {
-List<HistoryEvent> history = sites.getSiteClient(site).readHistory(id, "");
-return history.stream().filter(HistoryEvent::hasActivityTaskCompletedEventAttributes).count() == expectedStepCount && history.getLast().hasWorkflowTaskCompletedEventAttributes();
-});
-}
-}
+  private void strandTracking(String site, String location, int expectedStepCount)
+      throws IOException {
+    for (String id : programsById.keySet()) {
+      processes.runProgram(id, getProgram(id, site), "track", id, location);
+      sites.waitUntil(
+          "the notice of %s for %s".formatted(location, id),
+          () -> {
+            List<HistoryEvent> history = sites.getSiteClient(site).readHistory(id, "");
+            return history.stream()
+                        .filter(HistoryEvent::hasActivityTaskCompletedEventAttributes)
+                        .count()
+                    == expectedStepCount
+                && history.getLast().hasWorkflowTaskCompletedEventAttributes();
+          });
+    }
+  }
 
-private void waitForRoute(String site, List<String> expectedRoute) throws IOException {
+  private void waitForRoute(String site, List<String> expectedRoute) throws IOException {
     for (String id : programsById.keySet()) {
       var workflow = sites.getClient(site).newUntypedWorkflowStub(id);
       sites.waitUntil(

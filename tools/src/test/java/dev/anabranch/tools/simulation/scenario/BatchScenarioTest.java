@@ -31,7 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BatchScenarioTest {
-  private static final String JOB_ID = "recall";
   private static final List<String> WORKFLOW_IDS =
       IntStream.range(0, 12).mapToObj(index -> "shipment-" + index).toList();
 
