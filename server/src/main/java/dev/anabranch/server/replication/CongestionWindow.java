@@ -25,24 +25,23 @@ final class CongestionWindow {
   /** Other nodes back off at their lower target, so a node with priority gets most of the link. */
   private static final long PRIORITY_EXTRA_NANOS = MILLISECONDS.toNanos(400);
 
-  /** A delay that persists for this long at the minimum window has another cause. */
-  private static final long STARVATION_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  /** The baseline is the least round trip of two such periods, so it follows a slower route. */
+  private static final long BASELINE_PERIOD_NANOS = SECONDS.toNanos(60);
 
-  /** Fixed, because nodes that adopted the measured delay would raise each other's targets. */
-  private static final long STARVATION_EXTRA_NANOS = MILLISECONDS.toNanos(700);
+  private static final long DRAIN_INTERVAL_MILLIS = 30_000;
+  private static final long DRAIN_DURATION_MILLIS = 1_500;
 
   /** Added to each increase, so that the windows of the nodes that share a link converge. */
   private static final long ADDITIVE_BYTES = 4 << 10;
 
   private static final double MIN_DECREASE_FACTOR = 0.25;
   private static final double MAX_DECREASE_FACTOR = 0.75;
-  private static final double MAX_INCREASE_FACTOR = 2;
 
   private long windowBytes = MAX_BYTES;
   private long inFlightBytes;
   private long baselineNanos = Long.MAX_VALUE;
-  private long lastAboveMinimumNanos;
-  private boolean wasStarved;
+  private long nextBaselineNanos = Long.MAX_VALUE;
+  private long periodStartNanos;
 
   private long roundStartNanos;
   private long roundEndNanos;
@@ -52,11 +51,20 @@ final class CongestionWindow {
 
   CongestionWindow(long nowNanos) {
     this.roundStartNanos = nowNanos;
-    this.lastAboveMinimumNanos = nowNanos;
+    this.periodStartNanos = nowNanos;
   }
 
   long getWindowBytes() {
     return windowBytes;
+  }
+
+  /**
+   * Returns whether all nodes of a congested link now let its queue drain, so that the baseline
+   * does not come to include it. With clocks that disagree, the window grows instead.
+   */
+  boolean isDraining(long wallClockMillis) {
+    return windowBytes < MAX_BYTES
+        && Math.floorMod(wallClockMillis, DRAIN_INTERVAL_MILLIS) < DRAIN_DURATION_MILLIS;
   }
 
   void addInFlightBytes(long byteCount) {
@@ -84,26 +92,27 @@ final class CongestionWindow {
   }
 
   private void finishRound(long nowNanos) {
+    nextBaselineNanos = Math.min(nextBaselineNanos, minRoundTripNanos);
     baselineNanos = Math.min(baselineNanos, minRoundTripNanos);
+    if (nowNanos - periodStartNanos > BASELINE_PERIOD_NANOS) {
+      baselineNanos = nextBaselineNanos;
+      nextBaselineNanos = Long.MAX_VALUE;
+      periodStartNanos = nowNanos;
+    }
     long targetNanos =
         baselineNanos
             + TARGET_QUEUE_NANOS
             + (long) (FAIRNESS_EXTRA_NANOS * Math.sqrt((double) MIN_BYTES / windowBytes));
-    wasStarved &= minRoundTripNanos > targetNanos;
-    targetNanos +=
-        (wasStarved ? STARVATION_EXTRA_NANOS : 0) + (roundHasPriority ? PRIORITY_EXTRA_NANOS : 0);
+    targetNanos += roundHasPriority ? PRIORITY_EXTRA_NANOS : 0;
     double targetRatio = (double) targetNanos / minRoundTripNanos;
+    double freeQueueShare =
+        (double) (targetNanos - minRoundTripNanos) / (targetNanos - baselineNanos);
     double nextBytes =
         targetRatio < 1
             ? Math.min(windowBytes, roundPeakBytes)
                 * Math.clamp(targetRatio, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR)
-            : windowBytes * Math.min(targetRatio, MAX_INCREASE_FACTOR) + ADDITIVE_BYTES;
+            : windowBytes * (1 + freeQueueShare) + ADDITIVE_BYTES;
     windowBytes = Math.clamp((long) nextBytes, MIN_BYTES, MAX_BYTES);
-    if (windowBytes > MIN_BYTES) {
-      lastAboveMinimumNanos = nowNanos;
-    } else if (nowNanos - lastAboveMinimumNanos > STARVATION_TIMEOUT_NANOS) {
-      wasStarved = true;
-    }
     roundStartNanos = nowNanos;
     roundPeakBytes = inFlightBytes;
     roundHasPriority = false;

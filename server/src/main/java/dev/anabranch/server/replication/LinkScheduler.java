@@ -30,9 +30,7 @@ public final class LinkScheduler {
   /** Requests up to {@code maxBytes}. The caller must release the result, granted or not. */
   synchronized Permit requestPermit(int maxBytes) {
     Permit permit = new Permit(maxBytes);
-    if (priorityQueue.isEmpty()
-        && normalQueue.isEmpty()
-        && grantedBytes < window.getWindowBytes()) {
+    if (priorityQueue.isEmpty() && normalQueue.isEmpty() && hasNormalCapacity()) {
       reserveBytes(permit).grant.complete(true);
     } else {
       normalQueue.add(permit);
@@ -50,8 +48,17 @@ public final class LinkScheduler {
   private synchronized @Nullable Permit takeGrantablePermit() {
     boolean hasPriority = !priorityQueue.isEmpty();
     SequencedSet<Permit> queue = hasPriority ? priorityQueue : normalQueue;
-    long limitBytes = window.getWindowBytes() * (hasPriority ? PRIORITY_WINDOW_FACTOR : 1);
-    return queue.isEmpty() || grantedBytes >= limitBytes ? null : reserveBytes(queue.removeFirst());
+    boolean hasCapacity =
+        hasPriority
+            ? grantedBytes < window.getWindowBytes() * PRIORITY_WINDOW_FACTOR
+            : hasNormalCapacity();
+    return queue.isEmpty() || !hasCapacity ? null : reserveBytes(queue.removeFirst());
+  }
+
+  private boolean hasNormalCapacity() {
+    return window.isDraining(clock.getWallClockMillis())
+        ? grantedBytes == 0
+        : grantedBytes < window.getWindowBytes();
   }
 
   private Permit reserveBytes(Permit permit) {

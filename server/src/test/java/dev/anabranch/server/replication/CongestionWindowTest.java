@@ -1,9 +1,12 @@
 package dev.anabranch.server.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The link has a round trip of 40 ms when it is idle, and 1 MiB is in flight. */
 class CongestionWindowTest {
@@ -31,9 +34,11 @@ class CongestionWindowTest {
     assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MAX_BYTES);
   }
 
-  @Test
-  void recoversWhenTheRoundTripRisesPermanently() {
-    recordResponses(/* count= */ 120, /* linkMillis= */ 600, /* processingMillis= */ 0);
+  @ParameterizedTest
+  @ValueSource(longs = {300, 400, 600, 1_500, 2_500})
+  void recoversWhenTheRoundTripRisesPermanently(long linkMillis) {
+    recordResponses(
+        (int) (MINUTES.toMillis(4) / linkMillis), linkMillis, /* processingMillis= */ 0);
 
     assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MAX_BYTES);
   }
