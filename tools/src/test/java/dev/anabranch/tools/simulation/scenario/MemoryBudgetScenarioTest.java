@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ReadBranchRequest;
+import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.server.partition.PartitionOptions;
-import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -72,7 +72,7 @@ final class MemoryBudgetScenarioTest {
                   .setTaskQueue(TaskQueue.newBuilder().setName("unpolled"))
                   .build());
       scenario.runFor(Duration.ofMillis(10));
-      LiveObjects transactions = new LiveObjects(WorkflowTransaction.class);
+      LiveObjects resetRuns = new LiveObjects(RunStarted.class);
 
       var method = WorkflowServiceGrpc.getResetWorkflowExecutionMethod();
       var resets =
@@ -81,7 +81,7 @@ final class MemoryBudgetScenarioTest {
               .toList();
       scenario.runFor(Duration.ofMillis(90));
 
-      assertThat(transactions.countNewInstances()).isBetween(1L, 16L);
+      assertThat(resetRuns.countNewInstances()).isBetween(1L, 16L);
       scenario.healFaults();
       assertThat(awaitResults(resets)).hasSameSizeAs(executions);
     }
