@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.anabranch.tools.simulation.environment.Route;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPollActivityTaskQueueMethod;
@@ -228,7 +230,17 @@ class ControlOperationTest extends ThreeSiteFixture {
   }
 
   @Test
-  void stepsContinueUnderLagOnceTheLastOperationIsConfirmed() {
+@ExpectedToFail(value = "Calls of replication time out after 3 s", withExceptions = AssertionError.class)
+void isAnsweredIfEachFrameOfReplicationTakesThreeSeconds() {
+String runId = startReplicated(AWAIT_RELEASE);
+scenario.getNetwork().delayFrames(Route.matchReplication().and(route -> route.source().site().equals("east")), Duration.ofSeconds(3));
+scenario.runFor(Duration.ofSeconds(30));
+
+assertThat(awaitCode(sendOperation(east, Operation.TERMINATE, runId))).isEqualTo(Code.OK);
+}
+
+@Test
+void stepsContinueUnderLagOnceTheLastOperationIsConfirmed() {
     String runId = startReplicatedWithWorker(AWAIT_RELEASE, Step.runActivity());
     assertThat(awaitCode(sendOperation(east, Operation.UPDATE, runId))).isEqualTo(Code.OK);
     east.holdReplication();

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
@@ -343,7 +344,20 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   }
 
   @Test
-  void refusalsDoNotWaitOutsideALagWindow() {
+@ExpectedToFail(value = "Outside a lag window, a signal's refusal does not wait for the confirmation of the close", withExceptions = AssertionError.class)
+void signalIsNotRefusedForACloseThatCanRollBack() {
+startReplicated();
+east.holdReplication();
+east.startWorker();
+east.getClient().awaitResult(WORKFLOW_ID);
+
+Code code = scenario.getScheduler().awaitResult(sendAttempt(east, getSignalWorkflowExecutionMethod(), signal));
+
+assertThat(code).isEqualTo(Code.UNAVAILABLE);
+}
+
+@Test
+void refusalsDoNotWaitOutsideALagWindow() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
