@@ -1,7 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.anabranch.tools.simulation.environment.Route;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPollActivityTaskQueueMethod;
@@ -18,6 +16,7 @@ import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -38,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A control operation is answered only once a second site has it, and has no effect before. */
 class ControlOperationTest extends ThreeSiteFixture {
@@ -230,17 +230,23 @@ class ControlOperationTest extends ThreeSiteFixture {
   }
 
   @Test
-@ExpectedToFail(value = "Calls of replication time out after 3 s", withExceptions = AssertionError.class)
-void isAnsweredIfEachFrameOfReplicationTakesThreeSeconds() {
-String runId = startReplicated(AWAIT_RELEASE);
-scenario.getNetwork().delayFrames(Route.matchReplication().and(route -> route.source().site().equals("east")), Duration.ofSeconds(3));
-scenario.runFor(Duration.ofSeconds(30));
+  @ExpectedToFail(
+      value = "Calls of replication time out after 3 s",
+      withExceptions = AssertionError.class)
+  void isAnsweredIfEachFrameOfReplicationTakesThreeSeconds() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    scenario
+        .getNetwork()
+        .delayFrames(
+            Route.matchReplication().and(route -> route.source().site().equals("east")),
+            Duration.ofSeconds(3));
+    scenario.runFor(Duration.ofSeconds(30));
 
-assertThat(awaitCode(sendOperation(east, Operation.TERMINATE, runId))).isEqualTo(Code.OK);
-}
+    assertThat(awaitCode(sendOperation(east, Operation.TERMINATE, runId))).isEqualTo(Code.OK);
+  }
 
-@Test
-void stepsContinueUnderLagOnceTheLastOperationIsConfirmed() {
+  @Test
+  void stepsContinueUnderLagOnceTheLastOperationIsConfirmed() {
     String runId = startReplicatedWithWorker(AWAIT_RELEASE, Step.runActivity());
     assertThat(awaitCode(sendOperation(east, Operation.UPDATE, runId))).isEqualTo(Code.OK);
     east.holdReplication();

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new active site answers to the retry of a request that is stranded at the old one. */
 class LagWindowRefusalTest extends ThreeSiteFixture {
@@ -344,20 +344,26 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   }
 
   @Test
-@ExpectedToFail(value = "Outside a lag window, a signal's refusal does not wait for the confirmation of the close", withExceptions = AssertionError.class)
-void signalIsNotRefusedForACloseThatCanRollBack() {
-startReplicated();
-east.holdReplication();
-east.startWorker();
-east.getClient().awaitResult(WORKFLOW_ID);
+  @ExpectedToFail(
+      value =
+          "Outside a lag window, a signal's refusal does not wait for the confirmation of the close",
+      withExceptions = AssertionError.class)
+  void signalIsNotRefusedForACloseThatCanRollBack() {
+    startReplicated();
+    east.holdReplication();
+    east.startWorker();
+    east.getClient().awaitResult(WORKFLOW_ID);
 
-Code code = scenario.getScheduler().awaitResult(sendAttempt(east, getSignalWorkflowExecutionMethod(), signal));
+    Code code =
+        scenario
+            .getScheduler()
+            .awaitResult(sendAttempt(east, getSignalWorkflowExecutionMethod(), signal));
 
-assertThat(code).isEqualTo(Code.UNAVAILABLE);
-}
+    assertThat(code).isEqualTo(Code.UNAVAILABLE);
+  }
 
-@Test
-void refusalsDoNotWaitOutsideALagWindow() {
+  @Test
+  void refusalsDoNotWaitOutsideALagWindow() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
