@@ -18,7 +18,7 @@ In this experiment, only the active site's replication frames are delayed, for 1
 | 3 and 8 s | 0.4.0 | **No** | **1 of 20** | **`UNAVAILABLE`** |
 
 Replication stops instead of lagging. The probable cause is `PeerSite.CALL_TIMEOUT`, which is 3 s. The defect is old, but schedules and control
-operations now stop with it. No answer was wrong. Fix it, or restore the case of 54020599 as an expected failure and list it as a known issue.
+operations now stop with it. No answer was wrong. It has since become a known issue, with an expected failure in `ControlOperationTest`.
 
 ## Weaker without need
 
