@@ -65,7 +65,9 @@ final class WriteAttempt {
    * then counts as one more refusal.
    */
   private long findRefusalId(long failoverVersion) {
-    long refusalId = leader.refusals().findRefusalId(key, request);
+    long minSendTimeMillis =
+        call.hasMinSendTimeMillis() ? call.getMinSendTimeMillis() : Long.MAX_VALUE;
+    long refusalId = leader.refusals().findRefusalId(key, request, minSendTimeMillis);
     long arrivalVersion = call.getArrivalFailoverVersion();
     return arrivalVersion == 0 || arrivalVersion == failoverVersion || call.getIsServerCall()
         ? refusalId

@@ -93,16 +93,17 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     CallContext context =
         new CallContext(
             clock, getTimeout(), parseHeaders(metadata), clientAddress, memory.responses());
-    context.setClientProbe(() -> probeClient(clientAddress));
+    ConnectionProbe probe = clientAddress == null ? null : probesByClient.get(clientAddress);
+    context.setClientProbe(
+        () -> probeClient(probe), probe == null ? 0 : probe.getLastProbeTimeMillis());
     return new CallListener(call, context, memory);
   }
 
-  private CompletableFuture<Void> probeClient(@Nullable SocketAddress clientAddress) {
-    ConnectionProbe probe = clientAddress == null ? null : probesByClient.get(clientAddress);
+  private CompletableFuture<Void> probeClient(@Nullable ConnectionProbe probe) {
     return probe == null
         ? CompletableFuture.failedFuture(
             new ApiException(Code.UNAVAILABLE, "The client's connection has closed."))
-        : probe.probeClient();
+        : probe.probeClient(clock.getWallClockMillis());
   }
 
   private static Duration getTimeout() {

@@ -13,8 +13,10 @@ import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,7 @@ public final class ApiChannel {
   private final CallHeaders headers;
   private final SplittableRandom random;
   private final Set<Attempt<?, ?>> attempts = new LinkedHashSet<>();
+  private final Map<ApiEndpoint, Long> lastProbeTimesMillis = new HashMap<>();
   private SiteBalancer balancer;
   private @Nullable ApiEndpoint endpoint;
   private int connectionEpoch;
@@ -198,7 +201,8 @@ public final class ApiChannel {
 
     private void serveCall(ApiEndpoint target) {
       context = new CallContext(target.getProcess().getClock(), timeout, headers);
-      context.setClientProbe(() -> probeClient(target));
+      context.setClientProbe(
+          () -> probeClient(target), lastProbeTimesMillis.getOrDefault(target, 0L));
       Futures.handleOutcome(
           target.getApi().call(method, request, context),
           (response, failure) -> {
@@ -210,6 +214,7 @@ public final class ApiChannel {
 
     /** The acknowledgement follows an earlier cancellation on the connection. */
     private CompletableFuture<Void> probeClient(ApiEndpoint target) {
+      long probeTimeMillis = target.getProcess().getClock().getWallClockMillis();
       CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
       runAfterLatency(
           () ->
@@ -217,7 +222,7 @@ public final class ApiChannel {
                   .getProcess()
                   .getNetworkExecutor()
                   .execute(() -> acknowledgement.complete(null)));
-      return acknowledgement;
+      return acknowledgement.thenRun(() -> lastProbeTimesMillis.put(target, probeTimeMillis));
     }
 
     private void receiveResponse(@Nullable R response, @Nullable Throwable failure) {
