@@ -197,20 +197,6 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Continue after the last rate, and find the highest with a p99 of 50 ms.")
   private boolean searchesRate;
 
-  @Option(
-      names = "--saturate",
-      description = "At the end, double the concurrency of a closed loop until throughput is flat.")
-  private boolean saturates;
-
-  @Option(
-      names = "--progress-timeout",
-      paramLabel = "DURATION",
-      defaultValue = "5m",
-      description =
-          "Fail after this time without a step, accepted call or result."
-              + " Default: ${DEFAULT-VALUE}.")
-  private Duration progressTimeout;
-
   @Mixin private NodeOptions nodeOptions;
   @Mixin private OutputOptions output;
 
@@ -265,8 +251,6 @@ public final class BenchCommand implements Callable<Integer> {
             pidsByGroup,
             activeNodes,
             searchesRate ? MAX_P99 : null,
-            saturates,
-            progressTimeout,
             timelineFile);
     BenchReport report = Benchmark.runBenchmark(options, output::printProgress);
     output.print(report, writer -> printReport(report, writer));
@@ -317,19 +301,10 @@ public final class BenchCommand implements Callable<Integer> {
   private void printReport(BenchReport report, PrintWriter writer) {
     BenchPrinter.printReport(report, writer);
     if (searchesRate) {
+      long rate = Math.round(RateSearch.findHighestRate(report.phases(), MAX_P99));
       writer.printf(
-          "Highest rate with a p99 of %d ms: %s%n",
-          MAX_P99.toMillis(), formatRate(RateSearch.findHighestRate(report.phases(), MAX_P99)));
+          "Highest rate with a p99 of %d ms: %d steps/s%s%n",
+          MAX_P99.toMillis(), rate, coreCount == null ? "" : ", " + rate / coreCount + " per core");
     }
-    if (saturates) {
-      writer.println(
-          "Saturation throughput: "
-              + formatRate(RateSearch.findSaturationThroughput(report.phases())));
-    }
-  }
-
-  private String formatRate(double stepsPerSecond) {
-    long rate = Math.round(stepsPerSecond);
-    return rate + " steps/s" + (coreCount == null ? "" : ", " + rate / coreCount + " per core");
   }
 }

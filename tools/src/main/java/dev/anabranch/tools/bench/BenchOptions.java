@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param serverPids the processes whose CPU time is reported, by the name of their group
  * @param activeNodes the local processes whose storage work is reported
  * @param maxP99 if set, the phases search for the highest rate that holds this step latency
- * @param saturates whether closed-loop phases at the end search for the highest throughput
- * @param progressTimeout the run fails after this time without a step, accepted call or result
  * @param timelineFile if set, receives the latency of each second
  */
 public record BenchOptions(
@@ -42,8 +40,6 @@ public record BenchOptions(
     Map<String, List<Long>> serverPids,
     List<ClusterStatus.Node> activeNodes,
     @Nullable Duration maxP99,
-    boolean saturates,
-    Duration progressTimeout,
     @Nullable Path timelineFile) {
 
   /** The poller count that leaves all options of SDK workers at their defaults. */
@@ -117,12 +113,6 @@ public record BenchOptions(
         maxP99 == null || phasesPerRate == 1,
         "a search has one phase per rate, not %s",
         phasesPerRate);
-    checkArgument(
-        !saturates || (workload != WorkloadKind.TIMERS && workload != WorkloadKind.BURST),
-        "the workload %s has no saturation throughput",
-        workload);
-    checkArgument(
-        progressTimeout.isPositive(), "the progress timeout must be positive: %s", progressTimeout);
     checkArgument(size >= 0, "size must not be negative: %s", size);
     checkArgument(duration.isPositive(), "duration must be positive: %s", duration);
     checkArgument(phasesPerRate > 0, "the phase count must be positive: %s", phasesPerRate);

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of a benchmark run.
  *
- * @param repeats null if the workers do not observe the acknowledgements of all steps
  * @param failureCount wrong results and calls that failed despite the SDK's retries
  * @param failures descriptions of the first few of them
  */
@@ -18,18 +17,8 @@ public record BenchReport(
     List<Phase> phases,
     long checkedWorkflowCount,
     long repeatedStepCount,
-    @Nullable Repeats repeats,
     long failureCount,
     List<String> failures) {
-
-  /**
-   * The repeated steps by cause.
-   *
-   * @param savedCount the server had acknowledged the result of an earlier attempt
-   * @param timeoutCount it had not, so an attempt has timed out
-   * @param untrackedCount the workflow had been completed or refused, so the cause is unknown
-   */
-  public record Repeats(long savedCount, long timeoutCount, long untrackedCount) {}
 
   /**
    * One measurement interval.
@@ -41,8 +30,6 @@ public record BenchReport(
    * @param callLatency from the intended time of a start or signal to its acknowledgement
    * @param replicationLag the age of the oldest entry that a standby site lacks, sampled
    * @param cpuMicrosPerStep by process group; "load-generator" is this process
-   * @param stolenCpuShare by process group, of the time of the cores on which it may run
-   * @param allocatedBytesPerStep on the heaps of the active site; only in a closed-loop phase
    */
   public record Phase(
       double offeredStepsPerSecond,
@@ -54,13 +41,7 @@ public record BenchReport(
       LatencySummary replicationLag,
       WorkerCache workerCache,
       Map<String, Long> cpuMicrosPerStep,
-      Map<String, Double> stolenCpuShare,
-      GeneratorCpu generatorCpu,
-      @Nullable Storage storagePerStep,
-      @Nullable Long allocatedBytesPerStep) {}
-
-  /** The mean number of cores that this process used, and the number on which it may run. */
-  public record GeneratorCpu(double usedCoreCount, int allowedCoreCount) {}
+      @Nullable Storage storagePerStep) {}
 
   /**
    * The work of the active site's storage.
@@ -68,11 +49,7 @@ public record BenchReport(
    * @param diskReadCount the read requests of the whole machine
    */
   public record Storage(
-      double loadCount,
-      double diskReadCount,
-      double readBytes,
-      double writtenBytes,
-      double writtenBytesPerReplica) {}
+      double loadCount, double diskReadCount, double readBytes, double writtenBytes) {}
 
   /**
    * The effect of the workers' caches.
