@@ -70,3 +70,14 @@ Each operation follows its workflow's start by a few milliseconds, so it pays bo
 - A simulator test at 40 ms measured 95 ms for every operation, which looked like a second round trip in the pipeline. It measured the same at 150 ms.
   The simulator's links kept the delay of their first frame, so every test that set a round trip after the start had run at the default of 80 ms.
 - `TERMINATE_EXISTING` was first treated as a stop. A stop that finds no open run turns `NOT_FOUND` into success, which would have given an aborted update-with-start an empty response.
+
+## The main number
+
+The command of `cold` with 6 cores and 15,000 workflows, three alternating runs on an idle 32-core machine, for all changes up to e525f6ec. Every result was checked.
+
+| | Steps/s per core at a p99 of 50 ms | Wait of the virtual cores, s |
+| --- | --- | --- |
+| 0.3.0 | 250, 356, 394 | 23, 9, 76 |
+| e525f6ec | 436, 291, 356 | 7, 17, 3 |
+
+The medians are equal. The spread would hide a change of a quarter.
