@@ -70,23 +70,7 @@ The argument stands. Tests: `LagWindowRefusalTest.repeatedSignalIsDeliveredOnceP
 ## An abandoned attempt arrives after the refusal
 
 The argument was that a delayed attempt equals a new call, because a gRPC timeout is relative. That holds only behind a proxy: on a direct connection,
-[a ping](refusals-after-retries.md#an-attempt-that-arrives-after-the-refusal) tells them apart. The remaining question is which calls to probe.
-A refusal that another had displaced from the table stopped causing probes after 15 minutes, and an older attempt then took effect.
-
-| Attempt | Result |
-| --- | --- |
-| Never let a displaced refusal expire | Exact, but after a few thousand refusals every write of the partition would take a second round trip, for ever |
-| Keep every refusal | Unbounded rows for a client that signals missing workflows |
-| Bar a refused request ID | It also covers proxies, but a client that uses event IDs could never deliver that event |
-| **Compare the refusal with a bound on the call's send time, instead of its arrival** | Built. A connection is ordered, so a call that follows a ping's acknowledgement was sent after that ping |
-
-An attempt of any age is now probed. The 15 minutes remain only as the margin between two nodes' wall clocks; a node that is further ahead falls back to the earlier rule.
-The cost is one probe for a connection that has answered none since the slot's last displacement, which includes a new connection. It was not measured under load.
-
-The same bound would cover an attempt that its own connection delays beyond a failover: probe each connection once after a failover. That is not built. It adds a round trip to
-every client's first write at the new site, and needs a measurement under load. So this case is an open bug and no limit (`AttemptAcrossFailoverTest`).
-
-Tests: `AbandonedAttemptScenarioTest.refusedSignalDoesNotTakeEffectLongAfterOtherRefusals`, which failed before, and `refusedSignalTakesEffectIfAProxyDeliversItLateAndAnswersTheProbe`.
+[a ping](refusals-after-retries.md#an-attempt-that-arrives-after-the-refusal) tells them apart.
 
 ## Former members return on disk copies, with one site
 

@@ -10,7 +10,6 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
 import java.net.SocketAddress;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,8 +42,6 @@ public final class CallContext {
   private volatile ServerCallOptions serverOptions = ServerCallOptions.NONE;
   private volatile Supplier<CompletableFuture<Void>> clientProbe =
       () -> CompletableFuture.completedFuture(null);
-
-  private volatile OptionalLong minSendTimeMillis = OptionalLong.empty();
 
   private record WireRequest(Message request, ByteString bytes) {}
 
@@ -141,27 +138,9 @@ public final class CallContext {
     return cancellation.isDone();
   }
 
-  /**
-   * Lets the call probe its client.
-   *
-   * @param probe makes one round trip to the client, on the connection of this call
-   * @param lastProbeTimeMillis the wall-clock start of the last probe that the connection had
-   *     acknowledged when this call arrived, or zero
-   */
-  public void setClientProbe(Supplier<CompletableFuture<Void>> probe, long lastProbeTimeMillis) {
+  /** {@code probe} makes one round trip to the client, on the connection of this call. */
+  public void setClientProbe(Supplier<CompletableFuture<Void>> probe) {
     clientProbe = probe;
-    minSendTimeMillis = OptionalLong.of(lastProbeTimeMillis);
-  }
-
-  /** Makes this context probe the client of {@code source}. */
-  public void copyClientProbe(CallContext source) {
-    clientProbe = source.clientProbe;
-    minSendTimeMillis = source.minSendTimeMillis;
-  }
-
-  /** Returns a lower bound on when the client sent the call, if the client can be probed. */
-  public OptionalLong getMinSendTimeMillis() {
-    return minSendTimeMillis;
   }
 
   /** Completes once {@link #isCancelled} reflects all that the client has done until now. */

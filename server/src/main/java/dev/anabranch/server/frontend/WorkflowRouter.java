@@ -266,7 +266,6 @@ public final class WorkflowRouter {
               .setIsServerCall(context.isServerCall())
               .setMaxResponseBytes(method.kind().isRead() ? UNRESERVED_RESPONSE_BYTES : 0)
               .setRequest(request);
-      context.getMinSendTimeMillis().ifPresent(envelope::setMinSendTimeMillis);
     }
 
     /** The result completes once the outcome of this one attempt has been handled. */

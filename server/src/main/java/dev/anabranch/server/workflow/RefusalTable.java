@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 final class RefusalTable {
   private static final int SLOT_COUNT = 1024;
 
-  /** The tolerated difference between the wall clocks of a calling node and a leader. */
-  private static final Duration CLOCK_MARGIN = Duration.ofMinutes(15);
+  /** Linux retransmits for about this long before it closes a connection. */
+  private static final Duration MIN_RETENTION = Duration.ofMinutes(15);
 
   private final LeaderSession session;
   private final NodeClock clock;
@@ -63,11 +63,8 @@ final class RefusalTable {
         : load.thenCompose(_ -> call.get());
   }
 
-  /**
-   * Returns the ID of the last refusal that can be of {@code request}, or zero. A displaced refusal
-   * cannot concern an attempt that was sent after it, which {@code minSendTimeMillis} can prove.
-   */
-  long findRefusalId(WorkflowKey key, Message request, long minSendTimeMillis) {
+  /** Returns the ID of the last refusal that can be of {@code request}, or zero. */
+  long findRefusalId(WorkflowKey key, Message request) {
     if (slotsByIndex.isEmpty()) {
       return 0;
     }
@@ -76,7 +73,7 @@ final class RefusalTable {
     if (slot.getRequestHash() == requestHash) {
       return slot.getRefusalId();
     }
-    return Math.min(minSendTimeMillis, clock.getWallClockMillis()) < slot.getDisplacedExpiryMillis()
+    return clock.getWallClockMillis() < slot.getDisplacedExpiryMillis()
         ? slot.getDisplacedRefusalId()
         : 0;
   }
@@ -93,7 +90,7 @@ final class RefusalTable {
             .setTimeMillis(clock.getWallClockMillis());
     if (previous.getRequestHash() != requestHash) {
       slot.setDisplacedRefusalId(previous.getRefusalId())
-          .setDisplacedExpiryMillis(previous.getTimeMillis() + CLOCK_MARGIN.toMillis());
+          .setDisplacedExpiryMillis(previous.getTimeMillis() + MIN_RETENTION.toMillis());
     }
     cacheSlot(slot.build());
     session.put(

@@ -65,9 +65,7 @@ final class WriteAttempt {
    * then counts as one more refusal.
    */
   private long findRefusalId(long failoverVersion) {
-    long minSendTimeMillis =
-        call.hasMinSendTimeMillis() ? call.getMinSendTimeMillis() : Long.MAX_VALUE;
-    long refusalId = leader.refusals().findRefusalId(key, request, minSendTimeMillis);
+    long refusalId = leader.refusals().findRefusalId(key, request);
     long arrivalVersion = call.getArrivalFailoverVersion();
     return arrivalVersion == 0 || arrivalVersion == failoverVersion || call.getIsServerCall()
         ? refusalId

@@ -24,7 +24,6 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
   private final Http2ConnectionHandler handler;
   private final ChannelHandlerContext context;
   private long pingCount;
-  private volatile long lastProbeTimeMillis;
   private @Nullable CompletableFuture<Void> currentProbe;
   private @Nullable CompletableFuture<Void> nextProbe;
 
@@ -41,15 +40,9 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
     return probe;
   }
 
-  /** Completes after a round trip that starts later than {@code nowMillis}. Thread-safe. */
-  CompletableFuture<Void> probeClient(long nowMillis) {
-    return Futures.callOnLoop(context.executor(), this::joinNextProbe)
-        .thenRun(() -> lastProbeTimeMillis = nowMillis);
-  }
-
-  /** Returns a time before which the client has sent no call that has yet to arrive, or zero. */
-  long getLastProbeTimeMillis() {
-    return lastProbeTimeMillis;
+  /** Completes after a round trip that starts later than this call. Thread-safe. */
+  CompletableFuture<Void> probeClient() {
+    return Futures.callOnLoop(context.executor(), this::joinNextProbe);
   }
 
   @Override

@@ -93,17 +93,16 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     CallContext context =
         new CallContext(
             clock, getTimeout(), parseHeaders(metadata), clientAddress, memory.responses());
-    ConnectionProbe probe = clientAddress == null ? null : probesByClient.get(clientAddress);
-    context.setClientProbe(
-        () -> probeClient(probe), probe == null ? 0 : probe.getLastProbeTimeMillis());
+    context.setClientProbe(() -> probeClient(clientAddress));
     return new CallListener(call, context, memory);
   }
 
-  private CompletableFuture<Void> probeClient(@Nullable ConnectionProbe probe) {
+  private CompletableFuture<Void> probeClient(@Nullable SocketAddress clientAddress) {
+    ConnectionProbe probe = clientAddress == null ? null : probesByClient.get(clientAddress);
     return probe == null
         ? CompletableFuture.failedFuture(
             new ApiException(Code.UNAVAILABLE, "The client's connection has closed."))
-        : probe.probeClient(clock.getWallClockMillis());
+        : probe.probeClient();
   }
 
   private static Duration getTimeout() {

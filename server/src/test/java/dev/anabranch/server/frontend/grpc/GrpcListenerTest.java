@@ -48,7 +48,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +69,6 @@ class GrpcListenerTest {
   /** Within the initial stream window, so that flow control does not keep it in the client. */
   private static final int INCOMPLETE_REQUEST_BYTES = 60 << 10;
 
-  private final ManualClock clock = new ManualClock();
   private final ApiDispatcher dispatcher = new ApiDispatcher(new SimpleMeterRegistry());
   private GrpcListener listener;
   private ManagedChannel channel;
@@ -86,7 +84,12 @@ class GrpcListenerTest {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     listener =
         GrpcListener.start(
-            address, runtime.startSocketLoops("grpc", 2), null, dispatcher, clock, List.of());
+            address,
+            runtime.startSocketLoops("grpc", 2),
+            null,
+            dispatcher,
+            new ManualClock(),
+            List.of());
     channel =
         ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
             .usePlaintext()
@@ -151,27 +154,6 @@ class GrpcListenerTest {
     getFailure(() -> stub.listWorkers(ListWorkersRequest.getDefaultInstance()));
 
     assertThat(context.probeClient().thenApply(_ -> context.isCancelled()).get()).isTrue();
-  }
-
-  @Test
-  void acknowledgedProbeBoundsTheSendTimeOfLaterCallsOnly() {
-    List<CallContext> contexts = new CopyOnWriteArrayList<>();
-    dispatcher.register(
-        WorkflowServiceGrpc.getDescribeNamespaceMethod(),
-        (_, context) -> {
-          contexts.add(context);
-          return context
-              .probeClient()
-              .thenApply(_ -> DescribeNamespaceResponse.getDefaultInstance());
-        });
-
-    for (int index = 0; index < 2; index++) {
-      clock.advanceTime(Duration.ofSeconds(1));
-      assertThat(stub.describeNamespace(createRequest("freight"))).isNotNull();
-    }
-
-    assertThat(contexts.getFirst().getMinSendTimeMillis()).hasValue(0);
-    assertThat(contexts.getLast().getMinSendTimeMillis()).hasValue(1_000);
   }
 
   @Test

@@ -13,10 +13,8 @@ import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +39,6 @@ public final class ApiChannel {
   private final CallHeaders headers;
   private final SplittableRandom random;
   private final Set<Attempt<?, ?>> attempts = new LinkedHashSet<>();
-  private final Map<ApiEndpoint, Long> lastProbeTimesMillis = new HashMap<>();
   private SiteBalancer balancer;
   private @Nullable ApiEndpoint endpoint;
   private int connectionEpoch;
@@ -201,8 +198,7 @@ public final class ApiChannel {
 
     private void serveCall(ApiEndpoint target) {
       context = new CallContext(target.getProcess().getClock(), timeout, headers);
-      context.setClientProbe(
-          () -> probeClient(target), lastProbeTimesMillis.getOrDefault(target, 0L));
+      context.setClientProbe(() -> probeClient(target));
       Futures.handleOutcome(
           target.getApi().call(method, request, context),
           (response, failure) -> {
@@ -214,7 +210,6 @@ public final class ApiChannel {
 
     /** The acknowledgement follows an earlier cancellation on the connection. */
     private CompletableFuture<Void> probeClient(ApiEndpoint target) {
-      long probeTimeMillis = target.getProcess().getClock().getWallClockMillis();
       CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
       runAfterLatency(
           () ->
@@ -222,7 +217,7 @@ public final class ApiChannel {
                   .getProcess()
                   .getNetworkExecutor()
                   .execute(() -> acknowledgement.complete(null)));
-      return acknowledgement.thenRun(() -> lastProbeTimesMillis.put(target, probeTimeMillis));
+      return acknowledgement;
     }
 
     private void receiveResponse(@Nullable R response, @Nullable Throwable failure) {

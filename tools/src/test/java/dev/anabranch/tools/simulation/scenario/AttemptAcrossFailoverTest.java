@@ -8,13 +8,9 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.server.frontend.CallContext;
-import dev.anabranch.server.frontend.CallHeaders;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An abandoned attempt waits at a standby, whose site becomes active after the refusal. */
 final class AttemptAcrossFailoverTest {
@@ -22,37 +18,6 @@ final class AttemptAcrossFailoverTest {
 
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(3).withPartitionCount(1));
-
-  @Test
-  @ExpectedToFail(
-      value = "A call that arrives after its node has learned of a failover is not probed",
-      withExceptions = AssertionError.class)
-  void refusedSignalDoesNotTakeEffectIfItsConnectionDelaysItBeyondTheFailover() {
-    SimulatedSite west = scenario.getSite("west");
-    ScenarioClient east = scenario.getSite("east").getClient();
-    var signal = scenario.getRequests().createSignal(WORKFLOW_ID, "tracking");
-    assertThatThrownBy(() -> east.callOnce(getSignalWorkflowExecutionMethod(), signal))
-        .isInstanceOf(ApiException.class);
-    east.startWorkflow(WORKFLOW_ID);
-    west.getClient().failOverGracefully();
-    scenario.runFor(Duration.ofSeconds(5));
-    SimulatedNode node = west.getNodes().getFirst();
-    var context =
-        new CallContext(node.getMachine().getClock(), Duration.ofSeconds(10), CallHeaders.JAVA_SDK);
-    context.setClientProbe(
-        () -> {
-          context.cancelCall();
-          return CompletableFuture.completedFuture(null);
-        },
-        0);
-
-    var attempt =
-        node.findNode().getApi().call(getSignalWorkflowExecutionMethod(), signal, context);
-    scenario.waitUntil("the end of the attempt", attempt::isDone);
-
-    assertThat(west.getClient().getHistory(WORKFLOW_ID, ""))
-        .noneMatch(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes);
-  }
 
   @Test
   void signalThatTheEarlierSiteRefusedDoesNotTakeEffect() {
