@@ -28,7 +28,6 @@ final class LogShipper {
   private static final long BATCH_INTERVAL_MILLIS = 50;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int SEGMENT_BYTES = 128 << 10;
   private static final int MAX_HEDGE_BYTES = 16 << 10;
 
@@ -145,7 +144,8 @@ final class LogShipper {
             .setPrioritySequence(hasPriority() ? segment.getEnd().getSequence() : 0)
             .setFenceVersion(peer.getRequiredFenceVersion(log.getNamespaceId()))
             .build();
-    return session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT);
+    return session.callPeer(
+        peer.getSite(), ReplicationMethods.SHIP, request, peer.getSegmentTimeout());
   }
 
   /**
@@ -180,7 +180,7 @@ final class LogShipper {
             .setPrioritySequence(hasPriority() ? log.getCommitted().getSequence() : 0)
             .build();
     return session.callPeer(
-        peer.getSite(), ReplicationMethods.AWAIT_SEGMENT, request, CALL_TIMEOUT);
+        peer.getSite(), ReplicationMethods.AWAIT_SEGMENT, request, peer.getSegmentTimeout());
   }
 
   private record SentSegment(long lastSequence, int byteCount, Permit permit) {}

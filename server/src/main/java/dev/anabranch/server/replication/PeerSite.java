@@ -36,7 +36,6 @@ final class PeerSite {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerSite.class);
   private static final Duration EXCHANGE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /** With more pending namespaces, the retries to an unreachable peer are empty requests. */
   private static final int MAX_RETRIED_NAMESPACE_COUNT = 16;
@@ -54,6 +53,7 @@ final class PeerSite {
   private final IdleHeartbeat idleHeartbeat;
   private final BacklogWindow backlogWindow;
   private final SegmentPermits segmentPermits;
+  private final CallTimeouts timeouts;
   private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
   private final Set<String> transferringNamespaceIds = new HashSet<>();
   private final Set<String> activeNamespaceIds = new HashSet<>();
@@ -82,6 +82,8 @@ final class PeerSite {
     this.nextLagReportNanos = session.getMonotonicNanos();
     this.peers = peers;
     this.segmentPermits = new SegmentPermits(session, site, backlogWindow);
+    // A delayed request can end the idle heartbeat at the peer.
+    this.timeouts = new CallTimeouts(session, exchangeState::requireFullExchange);
     this.coveredWatermarks = new CoveredWatermarks(logs);
     this.metrics = session.context().metrics().getPeer(site);
   }
@@ -96,6 +98,10 @@ final class PeerSite {
 
   SegmentPermits getSegmentPermits() {
     return segmentPermits;
+  }
+
+  Duration getSegmentTimeout() {
+    return timeouts.getSegmentTimeout();
   }
 
   boolean hasPriority(OriginLog log) {
@@ -223,7 +229,8 @@ final class PeerSite {
             .addNamespaces(confirmations.describeWatermarks(namespaceId))
             .setActivating(true)
             .build();
-    return session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, CALL_TIMEOUT);
+    return session.callPeer(
+        site, ReplicationMethods.EXCHANGE_WATERMARKS, request, timeouts.getExchangeTimeout());
   }
 
   /** Answers the peer's exchange. The request can be old, so it only ever raises a position. */
@@ -409,7 +416,9 @@ final class PeerSite {
 
   private void callExchange(SiteWatermarks request, Consumer<SiteWatermarks> onResponse) {
     session.continueWith(
-        session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, CALL_TIMEOUT),
+        timeouts.measureExchange(
+            timeout ->
+                session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, timeout)),
         onResponse,
         error -> {
           handleCallFailure(error);

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A control operation is answered only once a second site has it, and has no effect before. */
 class ControlOperationTest extends ThreeSiteFixture {
@@ -230,9 +229,6 @@ class ControlOperationTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Calls of replication time out after 3 s",
-      withExceptions = AssertionError.class)
   void isAnsweredIfEachFrameOfReplicationTakesThreeSeconds() {
     String runId = startReplicated(AWAIT_RELEASE);
     scenario
@@ -243,6 +239,22 @@ class ControlOperationTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(awaitCode(sendOperation(east, Operation.TERMINATE, runId))).isEqualTo(Code.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8, 25})
+  void standbysLagByTheDelayOfEachFrame(int delaySeconds) {
+    startReplicated(AWAIT_RELEASE);
+    Duration delay = Duration.ofSeconds(delaySeconds);
+    scenario.getNetwork().delayFrames(Route.matchReplication(), delay);
+    scenario.runFor(delay.multipliedBy(5).plusSeconds(10));
+
+    for (int index = 1; index <= 3; index++) {
+      sendSignal(east, "signal-" + index);
+      scenario.runFor(delay.plusSeconds(1));
+
+      assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)).hasSize(index);
+    }
   }
 
   @Test
