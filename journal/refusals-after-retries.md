@@ -48,10 +48,27 @@ reproduces that, and the same for a signal, a termination and a frame that is he
 
 Only the last was built. The probe is an HTTP/2 PING, whose acknowledgement follows any cancellation. The repeated call names the
 refusal that preceded its probe, so a later refusal needs another probe. The table has 1,024 rows per partition. A refusal that another
-displaces matches its whole slot for 15 minutes, so many refusals cost probes and not correctness. A refusal now writes one row.
+displaces matches its whole slot, so many refusals cost probes and not correctness. A refusal now writes one row.
 
-Not covered: an attempt that outlasts both its displacement and those 15 minutes, an attempt that reaches another site after a further
-failover, a call that a 0.1.0 node forwards, and a cancellation that is delayed before an HTTP/2 proxy, which answers the PING itself.
+Not covered: a cancellation that is delayed before an HTTP/2 proxy, which answers the PING itself.
+
+## Which calls to probe
+
+The table cannot name two kinds of refusals: displaced ones, and those of an earlier active site. A call needs a probe unless it was sent after all of them.
+
+| Option | Result |
+| --- | --- |
+| Forget a displaced refusal after 15 minutes, and compare the failover version at the call's arrival | The first version. An attempt that its own connection delayed for longer took effect |
+| Never forget | Exact, but after a few thousand refusals or one failover, every write takes a second round trip for ever |
+| Compare the wall-clock time of the connection's last acknowledged ping with that of the refusal | Built in ab3257e2, removed in 0428e0a8. It needs two nodes' wall clocks within 15 minutes, which the guarantees do not assume, and probes every call to a slot for that long |
+| Use the failover version that the node's directory had at that ping | Not built. The directory has the new version while the old site's lease still runs, and the old site can refuse until then |
+| **Checkpoints** | Chosen |
+
+A partition numbers its refusals. When it asks for a probe, it reports a checkpoint: its active version and next number, once those refusals have committed.
+The calling node notes when it received the checkpoint. A connection is ordered, so a call that follows a ping's acknowledgement was sent after that ping,
+and it carries the last checkpoint from before the ping. Only one node's monotonic clock is compared, and lost state costs a probe.
+
+After a failover, a node probes once per namespace and partition, and a connection until it has answered a ping after those. A refusal causes probes only once it is displaced.
 
 ## Refusals in an open lag window
 

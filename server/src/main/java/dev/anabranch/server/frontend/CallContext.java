@@ -10,6 +10,7 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,6 +43,7 @@ public final class CallContext {
   private volatile ServerCallOptions serverOptions = ServerCallOptions.NONE;
   private volatile Supplier<CompletableFuture<Void>> clientProbe =
       () -> CompletableFuture.completedFuture(null);
+  private volatile OptionalLong minSendNanos;
 
   private record WireRequest(Message request, ByteString bytes) {}
 
@@ -73,6 +75,7 @@ public final class CallContext {
     this.deadlineNanos = startNanos + timeout.toNanos();
     this.replyMarginNanos = Math.min(timeout.toNanos() / 16, MAX_REPLY_MARGIN.toNanos());
     this.headers = headers;
+    this.minSendNanos = OptionalLong.of(startNanos);
   }
 
   /**
@@ -138,9 +141,26 @@ public final class CallContext {
     return cancellation.isDone();
   }
 
-  /** {@code probe} makes one round trip to the client, on the connection of this call. */
-  public void setClientProbe(Supplier<CompletableFuture<Void>> probe) {
+  /**
+   * Lets the call probe its client. A call without a probe counts as sent on its arrival.
+   *
+   * @param probe makes one round trip to the client, on the connection of this call
+   * @param lastProbeNanos the monotonic start time of the last round trip that the connection had
+   *     completed when this call arrived
+   */
+  public void setClientProbe(Supplier<CompletableFuture<Void>> probe, OptionalLong lastProbeNanos) {
     clientProbe = probe;
+    minSendNanos = lastProbeNanos;
+  }
+
+  /** Makes this context probe the client of {@code source}. */
+  public void copyClientProbe(CallContext source) {
+    setClientProbe(source.clientProbe, source.minSendNanos);
+  }
+
+  /** Returns a monotonic time before which the client had not sent the call, if one is known. */
+  public OptionalLong getMinSendNanos() {
+    return minSendNanos;
   }
 
   /** Completes once {@link #isCancelled} reflects all that the client has done until now. */

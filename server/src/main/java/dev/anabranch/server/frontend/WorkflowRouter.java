@@ -16,6 +16,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RefusalCheckpoint;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -34,6 +35,7 @@ import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -88,6 +90,7 @@ public final class WorkflowRouter {
   private final Matcher matcher;
   private final AdmissionController admission;
   private final SlowStepLog slowCalls;
+  private final RefusalCheckpoints checkpoints;
 
   public WorkflowRouter(
       NodeRuntime runtime,
@@ -103,6 +106,7 @@ public final class WorkflowRouter {
     this.directory = directory;
     this.siteSelector = new SiteSelector(topology.getLocalNode().site(), directory, authority);
     this.matcher = matcher;
+    this.checkpoints = new RefusalCheckpoints(runtime.getClock());
     this.slowCalls = new SlowStepLog(runtime.getClock(), Stage.LEADER_CALL);
     this.admission =
         new AdmissionController(
@@ -261,6 +265,7 @@ public final class WorkflowRouter {
               .setCallId(ensureRequestId(context.getServerOptions().callId()))
               .setExpectedChainToken(context.getServerOptions().expectedChainToken())
               .setProbedRefusalId(0)
+              .setCheckpoint(findCheckpoint())
               .setArrivalFailoverVersion(
                   siteSelector.getNamespace(key.namespaceId()).getFailoverVersion())
               .setIsServerCall(context.isServerCall())
@@ -299,7 +304,7 @@ public final class WorkflowRouter {
               repeatWithMemory(reply.getWithheldResponseBytes());
             } else if (reply.getRefusalId() != 0) {
               claims.forEach(PollClaim::releasePoll);
-              repeatIfClientWaits(reply.getRefusalId());
+              repeatIfClientWaits(reply);
             } else if (isLocal) {
               handleLocalReply(claims, reply, attemptTime);
             } else {
@@ -308,13 +313,26 @@ public final class WorkflowRouter {
           });
     }
 
+    private RefusalCheckpoint findCheckpoint() {
+      OptionalLong minSendNanos = context.getMinSendNanos();
+      return minSendNanos.isPresent() && method.kind() == CallKind.CLIENT_WRITE
+          ? checkpoints.findCheckpoint(getCheckpointSource(), minSendNanos.getAsLong())
+          : RefusalCheckpoint.getDefaultInstance();
+    }
+
+    private RefusalCheckpoints.Source getCheckpointSource() {
+      return new RefusalCheckpoints.Source(key.namespaceId(), group.index());
+    }
+
     /** A client that got the refusal had abandoned its earlier attempts before. */
-    private void repeatIfClientWaits(long refusalId) {
+    private void repeatIfClientWaits(WorkflowReply reply) {
+      checkpoints.recordCheckpoint(
+          getCheckpointSource(), envelope.getCheckpoint(), reply.getCheckpoint());
       Futures.handleOutcome(
           context.probeClient(),
           (_, failure) -> {
             if (failure == null && !context.isCancelled() && !context.getReplyTime().isZero()) {
-              envelope.setProbedRefusalId(refusalId);
+              envelope.setProbedRefusalId(reply.getRefusalId());
               Futures.logUnexpectedFailure(sendAttempt(List.of()));
             } else {
               result.completeExceptionally(

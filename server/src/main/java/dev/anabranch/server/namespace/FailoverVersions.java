@@ -19,6 +19,11 @@ public final class FailoverVersions {
     return getNextVersion(INCREMENT - 1, siteIndex);
   }
 
+  /** Returns whether a namespace can have had a version before {@code version}. */
+  public static boolean hasPredecessor(long version) {
+    return version > getInitialVersion(0);
+  }
+
   /** Returns a version of the same site that exceeds those of 1,000 later failovers. */
   public static long skipUnknownVersions(long version) {
     return version + 1_000L * INCREMENT;

@@ -239,7 +239,7 @@ public final class UpdateCalls {
     Duration timeout = context.getRemainingTime().multipliedBy(2);
     CallContext extended = new CallContext(clock, timeout, context.getHeaders());
     context.addCancellationListener(extended::cancelCall);
-    extended.setClientProbe(context::probeClient);
+    extended.copyClientProbe(context);
     return extended;
   }
 

@@ -5,7 +5,6 @@ import com.google.common.hash.Hasher;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -20,7 +19,6 @@ import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,17 +37,13 @@ import org.jspecify.annotations.Nullable;
 final class RefusalTable {
   private static final int SLOT_COUNT = 1024;
 
-  /** Linux retransmits for about this long before it closes a connection. */
-  private static final Duration MIN_RETENTION = Duration.ofMinutes(15);
-
   private final LeaderSession session;
-  private final NodeClock clock;
   private final Map<Integer, RefusalSlot> slotsByIndex = new HashMap<>();
   private @Nullable CompletableFuture<Void> load;
+  private long nextSequence = 1;
 
-  RefusalTable(LeaderSession session, NodeClock clock) {
+  RefusalTable(LeaderSession session) {
     this.session = session;
-    this.clock = clock;
   }
 
   /** Runs {@code call}, which can use the other methods, once the stored rows have been read. */
@@ -63,8 +57,16 @@ final class RefusalTable {
         : load.thenCompose(_ -> call.get());
   }
 
-  /** Returns the ID of the last refusal that can be of {@code request}, or zero. */
-  long findRefusalId(WorkflowKey key, Message request) {
+  /** Returns a number above the sequence of every refusal, including staged ones. */
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /**
+   * Returns the ID of the last refusal that can be of {@code request}, or zero. Displaced refusals
+   * below {@code minSequence} are known to precede the attempt.
+   */
+  long findRefusalId(WorkflowKey key, Message request, long minSequence) {
     if (slotsByIndex.isEmpty()) {
       return 0;
     }
@@ -73,9 +75,7 @@ final class RefusalTable {
     if (slot.getRequestHash() == requestHash) {
       return slot.getRefusalId();
     }
-    return clock.getWallClockMillis() < slot.getDisplacedExpiryMillis()
-        ? slot.getDisplacedRefusalId()
-        : 0;
+    return slot.getDisplacedSequence() >= minSequence ? slot.getDisplacedRefusalId() : 0;
   }
 
   /** Stages the row. The refusal must not leave before its commit. */
@@ -87,10 +87,10 @@ final class RefusalTable {
         previous.toBuilder()
             .setRequestHash(requestHash)
             .setRefusalId(Fingerprints.putString(idHasher, callId).hash().asLong() | 1)
-            .setTimeMillis(clock.getWallClockMillis());
+            .setSequence(nextSequence);
     if (previous.getRequestHash() != requestHash) {
       slot.setDisplacedRefusalId(previous.getRefusalId())
-          .setDisplacedExpiryMillis(previous.getTimeMillis() + MIN_RETENTION.toMillis());
+          .setDisplacedSequence(previous.getSequence());
     }
     cacheSlot(slot.build());
     session.put(
@@ -114,6 +114,7 @@ final class RefusalTable {
 
   private void cacheSlot(RefusalSlot slot) {
     slotsByIndex.put(getIndex(slot.getRequestHash()), slot);
+    nextSequence = Math.max(nextSequence, slot.getSequence() + 1);
   }
 
   private static int getIndex(long requestHash) {

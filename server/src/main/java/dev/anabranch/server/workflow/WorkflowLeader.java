@@ -46,7 +46,7 @@ record WorkflowLeader(
             dispatcher);
     partition.addStateListener(backlog);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
-    RefusalTable refusals = new RefusalTable(partition.getSession(), runtime.getClock());
+    RefusalTable refusals = new RefusalTable(partition.getSession());
     return new WorkflowLeader(
         partition, matcher, backlog, dispatcher, taskStarter, queries, refusals);
   }

@@ -1,18 +1,19 @@
 package dev.anabranch.server.workflow;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RefusalCheckpoint;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.request.WorkflowRequest;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one attempt of a client's write against the {@link RefusalTable}, and records its refusal.
@@ -23,7 +24,7 @@ final class WriteAttempt {
   private final WorkflowKey key;
   private final Message request;
   private boolean isAdmitted;
-  private long unprobedRefusalId;
+  private @Nullable WorkflowReply probeRequest;
   private boolean isRefusalRecorded;
 
   WriteAttempt(WorkflowLeader leader, WorkflowCall call, WorkflowKey key, Message request) {
@@ -48,9 +49,17 @@ final class WriteAttempt {
       throw error;
     }
     if (!isAdmitted && call.hasProbedRefusalId()) {
-      long refusalId = findRefusalId(update.getDecision().getFailoverVersion());
+      long failoverVersion = update.getDecision().getFailoverVersion();
+      long refusalId = findRefusalId(failoverVersion);
       if (refusalId != 0 && refusalId != call.getProbedRefusalId()) {
-        unprobedRefusalId = refusalId;
+        probeRequest =
+            WorkflowReply.newBuilder()
+                .setRefusalId(refusalId)
+                .setCheckpoint(
+                    RefusalCheckpoint.newBuilder()
+                        .setFailoverVersion(failoverVersion)
+                        .setNextSequence(leader.refusals().getNextSequence()))
+                .build();
         throw new ApiException(
             Code.UNAVAILABLE, "Another attempt of this request has been refused.");
       }
@@ -61,13 +70,20 @@ final class WriteAttempt {
   }
 
   /**
-   * A call that has waited through a failover can have been refused at another site. The failover
-   * then counts as one more refusal.
+   * A call that can have been sent before a failover can have been refused at another site. The
+   * failover then counts as one more refusal.
    */
   private long findRefusalId(long failoverVersion) {
-    long refusalId = leader.refusals().findRefusalId(key, request);
-    long arrivalVersion = call.getArrivalFailoverVersion();
-    return arrivalVersion == 0 || arrivalVersion == failoverVersion || call.getIsServerCall()
+    long knownVersion =
+        call.hasCheckpoint()
+            ? call.getCheckpoint().getFailoverVersion()
+            : call.getArrivalFailoverVersion();
+    boolean isSentInVersion = knownVersion == failoverVersion;
+    long minSequence = isSentInVersion ? call.getCheckpoint().getNextSequence() : 0;
+    long refusalId = leader.refusals().findRefusalId(key, request, minSequence);
+    return isSentInVersion
+            || !FailoverVersions.hasPredecessor(failoverVersion)
+            || call.getIsServerCall()
         ? refusalId
         : Fingerprints.createHasher().putLong(refusalId).putLong(failoverVersion).hash().asLong()
             | 1;
@@ -75,8 +91,10 @@ final class WriteAttempt {
 
   /** Asks the calling node for a probe, or fails with {@code failure} once a refusal is durable. */
   CompletableFuture<WorkflowReply> handleFailure(Throwable failure) {
-    if (unprobedRefusalId != 0) {
-      return completedFuture(WorkflowReply.newBuilder().setRefusalId(unprobedRefusalId).build());
+    WorkflowReply reply = probeRequest;
+    if (reply != null) {
+      // The next leader reuses the sequences of refusals that have not committed.
+      return leader.partition().getSession().awaitCommit().thenApply(_ -> reply);
     }
     if (isRefusalRecorded || !WorkflowRequest.isRefusal(failure)) {
       return CompletableFuture.failedFuture(failure);

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
   private final Http2ConnectionHandler handler;
   private final ChannelHandlerContext context;
   private long pingCount;
+  private volatile OptionalLong lastProbeNanos = OptionalLong.empty();
   private @Nullable CompletableFuture<Void> currentProbe;
   private @Nullable CompletableFuture<Void> nextProbe;
 
@@ -40,9 +42,15 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
     return probe;
   }
 
-  /** Completes after a round trip that starts later than this call. Thread-safe. */
-  CompletableFuture<Void> probeClient() {
-    return Futures.callOnLoop(context.executor(), this::joinNextProbe);
+  /** Completes after a round trip that starts later than {@code nowNanos}. Thread-safe. */
+  CompletableFuture<Void> probeClient(long nowNanos) {
+    return Futures.callOnLoop(context.executor(), this::joinNextProbe)
+        .thenRun(() -> lastProbeNanos = OptionalLong.of(nowNanos));
+  }
+
+  /** Returns a time before which the client has sent no call that has yet to arrive. */
+  OptionalLong getLastProbeNanos() {
+    return lastProbeNanos;
   }
 
   @Override

@@ -25,6 +25,7 @@ import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -93,16 +94,17 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     CallContext context =
         new CallContext(
             clock, getTimeout(), parseHeaders(metadata), clientAddress, memory.responses());
-    context.setClientProbe(() -> probeClient(clientAddress));
+    ConnectionProbe probe = clientAddress == null ? null : probesByClient.get(clientAddress);
+    context.setClientProbe(
+        () -> probeClient(probe), probe == null ? OptionalLong.empty() : probe.getLastProbeNanos());
     return new CallListener(call, context, memory);
   }
 
-  private CompletableFuture<Void> probeClient(@Nullable SocketAddress clientAddress) {
-    ConnectionProbe probe = clientAddress == null ? null : probesByClient.get(clientAddress);
+  private CompletableFuture<Void> probeClient(@Nullable ConnectionProbe probe) {
     return probe == null
         ? CompletableFuture.failedFuture(
             new ApiException(Code.UNAVAILABLE, "The client's connection has closed."))
-        : probe.probeClient();
+        : probe.probeClient(clock.getMonotonicNanos());
   }
 
   private static Duration getTimeout() {

@@ -13,8 +13,11 @@ import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,7 @@ public final class ApiChannel {
   private final CallHeaders headers;
   private final SplittableRandom random;
   private final Set<Attempt<?, ?>> attempts = new LinkedHashSet<>();
+  private final Map<ApiEndpoint, OptionalLong> lastProbeNanos = new HashMap<>();
   private SiteBalancer balancer;
   private @Nullable ApiEndpoint endpoint;
   private int connectionEpoch;
@@ -198,7 +202,8 @@ public final class ApiChannel {
 
     private void serveCall(ApiEndpoint target) {
       context = new CallContext(target.getProcess().getClock(), timeout, headers);
-      context.setClientProbe(() -> probeClient(target));
+      context.setClientProbe(
+          () -> probeClient(target), lastProbeNanos.getOrDefault(target, OptionalLong.empty()));
       Futures.handleOutcome(
           target.getApi().call(method, request, context),
           (response, failure) -> {
@@ -210,6 +215,7 @@ public final class ApiChannel {
 
     /** The acknowledgement follows an earlier cancellation on the connection. */
     private CompletableFuture<Void> probeClient(ApiEndpoint target) {
+      var probeNanos = OptionalLong.of(target.getProcess().getClock().getMonotonicNanos());
       CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
       runAfterLatency(
           () ->
@@ -217,7 +223,7 @@ public final class ApiChannel {
                   .getProcess()
                   .getNetworkExecutor()
                   .execute(() -> acknowledgement.complete(null)));
-      return acknowledgement;
+      return acknowledgement.thenRun(() -> lastProbeNanos.put(target, probeNanos));
     }
 
     private void receiveResponse(@Nullable R response, @Nullable Throwable failure) {

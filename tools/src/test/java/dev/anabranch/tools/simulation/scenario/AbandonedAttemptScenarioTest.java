@@ -12,18 +12,23 @@ import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt that its caller has abandoned reaches the leader after a later one was refused. */
 final class AbandonedAttemptScenarioTest {
@@ -75,25 +80,55 @@ final class AbandonedAttemptScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The table forgets a displaced refusal after 15 minutes",
-      withExceptions = AssertionError.class)
   void refusedSignalDoesNotTakeEffectLongAfterOtherRefusals() {
     var signal = requests.createSignal(WORKFLOW_ID, "tracking");
     SimulatedNode pausedNode = abandonAttempts(false, getSignalWorkflowExecutionMethod(), signal);
     assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
-    for (int index = 0; index < DISPLACING_REFUSAL_COUNT; index++) {
-      assertRefused(
-          getSignalWorkflowExecutionMethod(),
-          requests.createSignal(WORKFLOW_ID, "other"),
-          Code.NOT_FOUND);
-    }
-    scenario.runFor(Duration.ofMinutes(16));
+    displaceRefusals();
     startWorkflow();
 
     resumeNode(pausedNode);
 
     assertThat(countSignals()).isZero();
+  }
+
+  @Test
+  void oldRefusalsCauseNoProbeOfAConnectionThatHasAnsweredOneSince() {
+    displaceRefusals();
+    startWorkflow();
+    assertThat(sendAndCountProbes(createSignal(), OptionalLong.empty())).isOne();
+    var probeNanos = OptionalLong.of(findNode(true).getMachine().getClock().getMonotonicNanos());
+
+    assertThat(sendAndCountProbes(createSignal(), probeNanos)).isZero();
+    assertThat(countSignals()).isEqualTo(2);
+  }
+
+  @Test
+  void refusalAfterTheLastProbeOfAConnectionCausesAnotherProbe() {
+    var earlierSignal = createSignal();
+    assertRefused(getSignalWorkflowExecutionMethod(), earlierSignal, Code.NOT_FOUND);
+    startWorkflow();
+    assertThat(sendAndCountProbes(earlierSignal, OptionalLong.empty())).isOne();
+    var probeNanos = OptionalLong.of(findNode(true).getMachine().getClock().getMonotonicNanos());
+    client.terminateWorkflow(WORKFLOW_ID);
+    var signal = createSignal();
+    assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
+    displaceRefusals();
+    startWorkflow();
+
+    assertThat(sendAndCountProbes(signal, probeNanos)).isOne();
+  }
+
+  /** A limit of the design: the server sees a client that waits for this attempt. */
+  @Test
+  void refusedSignalTakesEffectIfAProxyDeliversItLateAndAnswersTheProbe() {
+    var signal = requests.createSignal(WORKFLOW_ID, "tracking");
+    assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
+    startWorkflow();
+
+    assertThat(sendAndCountProbes(signal, OptionalLong.empty())).isOne();
+
+    assertThat(countSignals()).isOne();
   }
 
   @Test
@@ -161,6 +196,41 @@ final class AbandonedAttemptScenarioTest {
     scenario.runFor(SETTLING_TIME);
 
     assertThat(countSignals()).isZero();
+  }
+
+  private SignalWorkflowExecutionRequest createSignal() {
+    return requests.createSignal(WORKFLOW_ID, "tracking");
+  }
+
+  /** Displaces a refusal from each slot, and waits for longer than TCP retransmits. */
+  private void displaceRefusals() {
+    for (int index = 0; index < DISPLACING_REFUSAL_COUNT; index++) {
+      assertRefused(
+          getSignalWorkflowExecutionMethod(),
+          requests.createSignal(WORKFLOW_ID, "other"),
+          Code.NOT_FOUND);
+    }
+    scenario.runFor(Duration.ofMinutes(16));
+  }
+
+  /** Delivers {@code signal} on a connection whose peer acknowledges every probe. */
+  private int sendAndCountProbes(
+      SignalWorkflowExecutionRequest signal, OptionalLong lastProbeNanos) {
+    SimulatedNode node = findNode(true);
+    var probeCount = new AtomicInteger();
+    var context =
+        new CallContext(node.getMachine().getClock(), SETTLING_TIME, CallHeaders.JAVA_SDK);
+    context.setClientProbe(
+        () -> {
+          probeCount.incrementAndGet();
+          return CompletableFuture.completedFuture(null);
+        },
+        lastProbeNanos);
+    var api = requireNonNull(node.findNode()).getApi();
+    scenario
+        .getScheduler()
+        .awaitResult(api.call(getSignalWorkflowExecutionMethod(), signal, context));
+    return probeCount.get();
   }
 
   /** Leaves two attempts in the socket of a paused node, and returns that node. */
