@@ -30,5 +30,4 @@ A root without a run needed no new retention code: a tree could already consist 
 
 ## What remains
 
-An update's ID is scoped to its chain. If one that can have been acknowledged is lost, and its retry reached another chain, the report lists it as dropped.
-Matching by ID and arguments across chains took 136 lines and still misjudged cases, so the report errs towards listing.
+The report listed a lost update whose retry had reached another chain. [One more key](bugs/update-retried-in-another-chain.md) has since matched the two.

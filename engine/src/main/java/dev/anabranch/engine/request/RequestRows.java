@@ -1,5 +1,7 @@
 package dev.anabranch.engine.request;
 
+import io.temporal.api.update.v1.Request;
+import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
@@ -21,6 +23,11 @@ public final class RequestRows {
   public static void visitRows(Transition transition, BiConsumer<String, InputOccurrence> visitor) {
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       visitor.accept(input.getReceipt().getInputId(), createOccurrence(transition, input));
+      Request update = Updates.findRequest(input.getEvent());
+      if (update != null && input.getReceipt().getOriginId().equals(transition.getId())) {
+        visitor.accept(InputIds.forEqualUpdates(update),
+            InputOccurrence.newBuilder().setTransitionId(transition.getId()).setUpdateReceipt(input.getReceipt()).build());
+      }
     }
     DetachedChildren.groupChildren(transition)
         .forEach(

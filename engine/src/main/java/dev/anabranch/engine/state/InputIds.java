@@ -1,5 +1,7 @@
 package dev.anabranch.engine.state;
 
+import io.temporal.api.update.v1.Request;
+import com.google.common.hash.Hasher;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.anabranch.engine.history.TransitionIds;
@@ -104,6 +106,17 @@ public final class InputIds {
   /** Update IDs are unique within a chain of runs, which {@code originRunId} identifies. */
   public static String forUpdate(String originRunId, String updateId) {
     return UPDATE_PREFIX + originRunId + "/" + updateId;
+  }
+
+  /**
+   * The key under which all chains list their acceptances of updates with the ID, name and arguments
+   * of {@code request}. Headers are left out, because each attempt can have its own trace context.
+   */
+  public static String forEqualUpdates(Request request) {
+    Hasher hasher = Fingerprints.createHasher();
+    Fingerprints.putString(hasher, request.getMeta().getUpdateId());
+    Fingerprints.putString(hasher, request.getInput().getName());
+    return "equal/" + Fingerprints.putPayloads(hasher, request.getInput().getArgs()).hash();
   }
 
   /** The ID of a change of the versioning override, whose request has no ID of its own. */

@@ -58,7 +58,7 @@ public final class UpdateHandler {
     }
     checkCapacity(run);
     SignalHandler.checkNotClosing(run);
-    appendAdmission(decision, UpdateAdmitted.newBuilder().setRequest(request.getRequest()));
+    appendAdmission(decision, UpdateAdmitted.newBuilder().setRequest(request.getRequest()).setNamesRun(!runId.isEmpty() || !request.getFirstExecutionRunId().isEmpty()));
   }
 
   /** Records that a client still awaits an update that an earlier failover version admitted. */
@@ -124,7 +124,7 @@ public final class UpdateHandler {
   }
 
   private static void readmitUpdate(Decision decision, PendingUpdate update) {
-    UpdateAdmitted.Builder admitted = UpdateAdmitted.newBuilder().setRequest(update.getRequest());
+    UpdateAdmitted.Builder admitted = UpdateAdmitted.newBuilder().setRequest(update.getRequest()).setNamesRun(update.getNamesRun());
     Fields.copyIfSet(update.getReinjection(), admitted::setReinjection);
     appendAdmission(decision, admitted);
   }

@@ -126,7 +126,7 @@ public final class UpdateMessageHandler {
       attributes.setAcceptedRequest(update.getRequest());
       RunState run = decision.getRun();
       record.setInput(
-          InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run));
+          InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run).toBuilder().setNamesRun(update.getNamesRun()));
     }
     decision.appendEvent(
         decision

@@ -1,5 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.server.partition.DroppedInputDeletions;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DISCARDED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
@@ -133,7 +135,7 @@ final class RollbackReport {
           InputLookup.selectOccurrence(rows.readInputOccurrences(input.getInputId()), winner);
       input.setReopenedRun(occurrence != null && occurrence.getReopenedRun());
       if (occurrence != null) {
-        input.setOutcome(getInputOutcome(input.getInputId(), occurrence));
+        input.setOutcome(getInputOutcome(rows, input.getInputId(), occurrence));
       } else if (winner.contains(input.getOriginId())) {
         input.setOutcome(InputOutcome.INPUT_OUTCOME_ACCEPTED);
       } else if (!PendingInputs.hasRow(
@@ -213,7 +215,7 @@ final class RollbackReport {
         .build();
   }
 
-  private static InputOutcome getInputOutcome(String inputId, InputOccurrence occurrence) {
+  private static InputOutcome getInputOutcome(WorkflowRows rows, String inputId, InputOccurrence occurrence) {
     return switch (occurrence.getDisposition()) {
       case INPUT_DISPOSITION_DELIVERED ->
           occurrence.getReinjected() && InputIds.isSignalOrMessage(inputId)
@@ -225,7 +227,8 @@ final class RollbackReport {
         if (InputIds.isBetweenWorkflows(inputId)) {
           yield InputOutcome.INPUT_OUTCOME_REFUSED;
         }
-        yield InputLookup.isDropped(inputId, occurrence)
+        WorkflowInput row = rows.findLateSignal(inputId);
+ yield InputLookup.isDropped(inputId, occurrence) && (row == null || DroppedInputDeletions.isDropped(rows, row))
             ? InputOutcome.INPUT_OUTCOME_DROPPED
             : InputOutcome.INPUT_OUTCOME_ACCEPTED;
       }

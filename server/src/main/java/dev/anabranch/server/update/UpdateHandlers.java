@@ -1,5 +1,7 @@
 package dev.anabranch.server.update;
 
+import dev.anabranch.server.partition.EqualUpdates;
+import java.util.regex.Pattern;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -28,6 +30,10 @@ import java.util.concurrent.CompletableFuture;
  * @param isRepeatOnly whether a request that the workflow lacks gets an empty response
  */
 record UpdateHandlers(boolean isRepeatOnly) {
+  /** SDKs generate such an update ID for each call whose caller has chosen none. */
+  private static final Pattern RANDOM_UUID =
+      Pattern.compile("[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
+
 
   CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
       LeaderCall call, UpdateWorkflowExecutionRequest request) {
@@ -38,7 +44,7 @@ record UpdateHandlers(boolean isRepeatOnly) {
                 requireNamedChain(call, request, location)
                     .thenCompose(_ -> awaitStage(call, request, location))
                     .thenApply(progress -> requireResponse(progress, request, location)))
-        .exceptionallyCompose(failure -> checkRefusalOfNamedChain(call, request, failure));
+        .exceptionallyCompose(failure -> checkRefusal(call, request, failure));
   }
 
   private static boolean namesOtherRun(UpdateWorkflowExecutionRequest request, String runId) {
@@ -134,22 +140,29 @@ record UpdateHandlers(boolean isRepeatOnly) {
   }
 
   /**
-   * {@code NOT_FOUND} denies an effect, so it stands only if the named chain never took the update.
+   * {@code NOT_FOUND} denies an effect, so it stands only if the named chain never took the update. A request with a random ID that names none can have reached any chain.
    */
-  private static CompletableFuture<UpdateWorkflowExecutionResponse> checkRefusalOfNamedChain(
+  private static CompletableFuture<UpdateWorkflowExecutionResponse> checkRefusal(
       LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
     String runId =
         request.getWorkflowExecution().getRunId().isEmpty()
             ? request.getFirstExecutionRunId()
             : request.getWorkflowExecution().getRunId();
     ApiException error = ApiException.fromFailure(failure);
-    if (runId.isEmpty() || error.getCode() != Code.NOT_FOUND) {
+    if (error.getCode() != Code.NOT_FOUND || (runId.isEmpty() && !RANDOM_UUID.matcher(getUpdateId(request)).matches())) {
       throw error;
     }
     UpdateWaiter waiter =
         new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
-    return awaitUpdateOfChain(call, waiter, runId, getUpdateId(request))
+    return (runId.isEmpty() ? awaitEqualUpdate(call, waiter, request) : awaitUpdateOfChain(call, waiter, runId, getUpdateId(request)))
         .thenApply(progress -> progress.requireResponse(() -> error));
+  }
+
+  private static CompletableFuture<UpdateProgress> awaitEqualUpdate(
+      LeaderCall call, UpdateWaiter waiter, UpdateWorkflowExecutionRequest request) {
+    return call.getPartition()
+        .readRows(call.getKey(), rows -> EqualUpdates.findLastAcceptance(rows, request.getRequest()))
+        .thenCompose(acceptanceId -> acceptanceId.map(waiter::awaitAcceptedUpdate).orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
   }
 
   CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(

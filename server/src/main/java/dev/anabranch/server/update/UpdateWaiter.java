@@ -88,7 +88,7 @@ final class UpdateWaiter {
   /** Waits for the update of {@code delivery} in the last run that received it. */
   CompletableFuture<UpdateProgress> findOriginalUpdate(UpdateDelivery delivery) {
     if (delivery.resetRunIds().isEmpty()) {
-      return findOriginalRunId(delivery.transitionId()).thenCompose(this::awaitUpdate);
+      return awaitAcceptedUpdate(delivery.transitionId());
     }
     return call.getPartition()
         .getHistoryReader()
@@ -101,6 +101,11 @@ final class UpdateWaiter {
                         || history.events().stream().anyMatch(this::isAdmission)
                     ? awaitUpdateOfResetRun(removePayloads(history.run()))
                     : findOriginalUpdate(delivery.dropNewestResetRun()));
+  }
+
+  /** Waits for the update that the transition {@code acceptanceId} accepted. */
+  CompletableFuture<UpdateProgress> awaitAcceptedUpdate(TransitionId acceptanceId) {
+    return findOriginalRunId(acceptanceId).thenCompose(this::awaitUpdate);
   }
 
   private boolean isAdmission(HistoryEvent event) {

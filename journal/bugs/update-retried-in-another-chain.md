@@ -1,0 +1,30 @@
+# The retry of an update reached another chain of runs
+
+An update's input ID contains its chain. A request that names no run goes to whichever chain is current, so its retry can have another input ID.
+The tests are in `UpdateAcrossChainsTest`.
+
+| Symptom | State |
+| --- | --- |
+| A lost update stayed in `rollback dropped-inputs` after another chain or a reset run had accepted its repetition | Fixed |
+| The retry got `NOT_FOUND` from a closed later chain | Fixed for the random UUIDs that SDKs generate |
+| The retry ran in an open later chain | Tried. Temporal does the same |
+
+## Fix
+
+Each acceptance gets a second entry in the request table, under a 128-bit hash of the update's ID, name and arguments. It derives from the transition, so no record is added.
+Only reports and refusals read it. The 136 lines that release 0.3.0 had for this needed a seek per chain, and let one repetition clear any number of lost updates.
+
+## Why the rest has no fix
+
+Compare two clients. One sends an update, loses the response, and retries after someone has replaced the workflow. The other gets the response, restarts the workflow and
+sends the same update on purpose. The server receives the same bytes in the same order, and must run the update only for the second.
+
+| Option | Result |
+| --- | --- |
+| Treat an equal request with a random UUID as a retry | Built in the commit "Answer an equal update from any chain", and removed in the next. `reusedUpdateIdRunsInTheNextChain` failed: a program that uses an order's UUID as its update ID loses the update without any fault, and is told that it succeeded |
+| Use `Request.request_id` | The Java SDK 1.42 sets it only inside a Nexus operation |
+| Record that the response has left | Not built. It costs a transition per update, and a response can be lost after it has left |
+| Record that the client has acknowledged the response | Not built. A crash before that record discards a new update, and a proxy acknowledges for its client |
+| Recognize retries for a limited time | Not built. It narrows both errors, and removes neither |
+
+A refusal runs nothing, so answering it with the earlier outcome discards no update. That is done only for random UUIDs: `approval` sent to today's closed run must not get yesterday's result.

@@ -1,0 +1,74 @@
+package dev.anabranch.server.partition;
+
+import io.temporal.api.update.v1.Request;
+import java.util.ArrayList;
+import java.util.List;
+import dev.anabranch.engine.update.Updates;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.engine.history.TransitionIds;
+import java.util.Optional;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import java.util.function.Predicate;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.engine.state.InputIds;
+/**
+ * Finds the acceptances of one update ID, name and arguments in all chains of a workflow ID.
+ * Blocking.
+ */
+public final class EqualUpdates {
+  private EqualUpdates() {}
+
+  /** Returns the winning branch's last acceptance of an update that equals {@code request}. */
+  public static Optional<TransitionId> findLastAcceptance(WorkflowRows rows, Request request) {
+    return Optional.ofNullable(InputLookup.openTable(rows).findInput(InputIds.forEqualUpdates(request)))
+        .map(InputOccurrence::getTransitionId);
+  }
+
+  /**
+   * Returns whether {@code lostInput} is an update that the winning branch has accepted since the
+   * fork. One acceptance replaces one lost update.
+   */
+  static boolean isRepeated(WorkflowRows rows, WorkflowInput lostInput) {
+    Request request = Updates.findRequest(lostInput.getEvent());
+    if (request == null) {
+      return false;
+    }
+    InputReceipt lost = lostInput.getReceipt();
+    HistoryTree tree = rows.readTree();
+    Branch winner = tree.getWinningBranch();
+    Predicate<TransitionId> isOnLostBranch =
+        tree.contains(lost.getOriginId())
+            ? tree.getBranch(lost.getOriginId())::contains
+            : id -> !TransitionIds.isAfter(id, lost.getOriginId());
+    List<InputReceipt> repetitions = new ArrayList<>();
+    List<InputReceipt> losses = new ArrayList<>();
+    for (InputOccurrence row : rows.readInputOccurrences(InputIds.forEqualUpdates(request))) {
+      InputReceipt receipt = row.getUpdateReceipt();
+      if (lost.getNamesRun() && !isSameChain(lost, receipt)) {
+        continue;
+      }
+      if (!winner.contains(receipt.getOriginId())) {
+        losses.add(receipt);
+      } else if (!isOnLostBranch.test(receipt.getOriginId())) {
+        repetitions.add(receipt);
+      }
+    }
+    int earlierLossCount = 0;
+    for (InputReceipt other : losses) {
+      boolean hasOwnRepetition = repetitions.removeIf(each -> each.getInputId().equals(other.getInputId()));
+      if (!hasOwnRepetition && !other.getInputId().equals(lost.getInputId()) && isOnLostBranch.test(other.getOriginId())) {
+        earlierLossCount++;
+      }
+    }
+    return repetitions.size() > earlierLossCount;
+  }
+
+  private static boolean isSameChain(InputReceipt first, InputReceipt second) {
+    return first.getFirstRunId().equals(second.getFirstRunId())
+        || (!first.getStartRequestId().isEmpty() && first.getStartRequestId().equals(second.getStartRequestId()));
+  }
+}
