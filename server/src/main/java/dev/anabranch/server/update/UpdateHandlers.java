@@ -37,6 +37,23 @@ record UpdateHandlers(boolean isRepeatOnly) {
 
   CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
       LeaderCall call, UpdateWorkflowExecutionRequest request) {
+    if (!request.getWorkflowExecution().getRunId().isEmpty()
+        || !request.getFirstExecutionRunId().isEmpty()
+        || !RANDOM_UUID.matcher(getUpdateId(request)).matches()) {
+      return updateCurrentChain(call, request);
+    }
+    UpdateWaiter waiter =
+        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
+    return awaitEqualUpdate(call, waiter, request)
+        .thenCompose(
+            progress ->
+                progress instanceof UpdateProgress.Found found
+                    ? completedFuture(found.response())
+                    : updateCurrentChain(call, request));
+  }
+
+  private CompletableFuture<UpdateWorkflowExecutionResponse> updateCurrentChain(
+      LeaderCall call, UpdateWorkflowExecutionRequest request) {
     return new UpdateAdmission(call, request, /* start= */ null, isRepeatOnly)
         .admitUpdate(
             UpdateWorkflowExecutionResponse.getDefaultInstance(),
