@@ -1,15 +1,15 @@
 package dev.anabranch.engine.request;
 
-import io.temporal.api.update.v1.Request;
-import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import io.temporal.api.update.v1.Request;
 import java.util.function.BiConsumer;
 
 /**
@@ -25,8 +25,12 @@ public final class RequestRows {
       visitor.accept(input.getReceipt().getInputId(), createOccurrence(transition, input));
       Request update = Updates.findRequest(input.getEvent());
       if (update != null && input.getReceipt().getOriginId().equals(transition.getId())) {
-        visitor.accept(InputIds.forEqualUpdates(update),
-            InputOccurrence.newBuilder().setTransitionId(transition.getId()).setUpdateReceipt(input.getReceipt()).build());
+        visitor.accept(
+            InputIds.forEqualUpdates(update),
+            InputOccurrence.newBuilder()
+                .setTransitionId(transition.getId())
+                .setUpdateReceipt(input.getReceipt())
+                .build());
       }
     }
     DetachedChildren.groupChildren(transition)

@@ -1,14 +1,14 @@
 package dev.anabranch.engine.state;
 
-import io.temporal.api.update.v1.Request;
-import com.google.common.hash.Hasher;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.hash.Hasher;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputReceipt;
+import io.temporal.api.update.v1.Request;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -109,8 +109,9 @@ public final class InputIds {
   }
 
   /**
-   * The key under which all chains list their acceptances of updates with the ID, name and arguments
-   * of {@code request}. Headers are left out, because each attempt can have its own trace context.
+   * The key under which all chains list their acceptances of updates with the ID, name and
+   * arguments of {@code request}. Headers are left out, because each attempt can have its own trace
+   * context.
    */
   public static String forEqualUpdates(Request request) {
     Hasher hasher = Fingerprints.createHasher();

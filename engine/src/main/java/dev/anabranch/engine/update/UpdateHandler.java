@@ -58,7 +58,11 @@ public final class UpdateHandler {
     }
     checkCapacity(run);
     SignalHandler.checkNotClosing(run);
-    appendAdmission(decision, UpdateAdmitted.newBuilder().setRequest(request.getRequest()).setNamesRun(!runId.isEmpty() || !request.getFirstExecutionRunId().isEmpty()));
+    appendAdmission(
+        decision,
+        UpdateAdmitted.newBuilder()
+            .setRequest(request.getRequest())
+            .setNamesRun(!runId.isEmpty() || !request.getFirstExecutionRunId().isEmpty()));
   }
 
   /** Records that a client still awaits an update that an earlier failover version admitted. */
@@ -124,7 +128,10 @@ public final class UpdateHandler {
   }
 
   private static void readmitUpdate(Decision decision, PendingUpdate update) {
-    UpdateAdmitted.Builder admitted = UpdateAdmitted.newBuilder().setRequest(update.getRequest()).setNamesRun(update.getNamesRun());
+    UpdateAdmitted.Builder admitted =
+        UpdateAdmitted.newBuilder()
+            .setRequest(update.getRequest())
+            .setNamesRun(update.getNamesRun());
     Fields.copyIfSet(update.getReinjection(), admitted::setReinjection);
     appendAdmission(decision, admitted);
   }

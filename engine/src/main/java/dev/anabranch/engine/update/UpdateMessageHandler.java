@@ -126,7 +126,9 @@ public final class UpdateMessageHandler {
       attributes.setAcceptedRequest(update.getRequest());
       RunState run = decision.getRun();
       record.setInput(
-          InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run).toBuilder().setNamesRun(update.getNamesRun()));
+          InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run)
+              .toBuilder()
+              .setNamesRun(update.getNamesRun()));
     }
     decision.appendEvent(
         decision

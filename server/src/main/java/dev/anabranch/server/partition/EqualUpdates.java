@@ -1,20 +1,21 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.update.v1.Request;
 import java.util.ArrayList;
 import java.util.List;
-import dev.anabranch.engine.update.Updates;
-import dev.anabranch.engine.history.Branch;
-import dev.anabranch.protocol.partition.InputOccurrence;
-import dev.anabranch.engine.history.HistoryTree;
-import dev.anabranch.protocol.transition.InputReceipt;
-import dev.anabranch.engine.history.TransitionIds;
 import java.util.Optional;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import java.util.function.Predicate;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.server.store.WorkflowRows;
-import dev.anabranch.engine.state.InputIds;
+
 /**
  * Finds the acceptances of one update ID, name and arguments in all chains of a workflow ID.
  * Blocking.
@@ -24,7 +25,8 @@ public final class EqualUpdates {
 
   /** Returns the winning branch's last acceptance of an update that equals {@code request}. */
   public static Optional<TransitionId> findLastAcceptance(WorkflowRows rows, Request request) {
-    return Optional.ofNullable(InputLookup.openTable(rows).findInput(InputIds.forEqualUpdates(request)))
+    return Optional.ofNullable(
+            InputLookup.openTable(rows).findInput(InputIds.forEqualUpdates(request)))
         .map(InputOccurrence::getTransitionId);
   }
 
@@ -59,8 +61,11 @@ public final class EqualUpdates {
     }
     int earlierLossCount = 0;
     for (InputReceipt other : losses) {
-      boolean hasOwnRepetition = repetitions.removeIf(each -> each.getInputId().equals(other.getInputId()));
-      if (!hasOwnRepetition && !other.getInputId().equals(lost.getInputId()) && isOnLostBranch.test(other.getOriginId())) {
+      boolean hasOwnRepetition =
+          repetitions.removeIf(each -> each.getInputId().equals(other.getInputId()));
+      if (!hasOwnRepetition
+          && !other.getInputId().equals(lost.getInputId())
+          && isOnLostBranch.test(other.getOriginId())) {
         earlierLossCount++;
       }
     }
@@ -69,6 +74,7 @@ public final class EqualUpdates {
 
   private static boolean isSameChain(InputReceipt first, InputReceipt second) {
     return first.getFirstRunId().equals(second.getFirstRunId())
-        || (!first.getStartRequestId().isEmpty() && first.getStartRequestId().equals(second.getStartRequestId()));
+        || (!first.getStartRequestId().isEmpty()
+            && first.getStartRequestId().equals(second.getStartRequestId()));
   }
 }

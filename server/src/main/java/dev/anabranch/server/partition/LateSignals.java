@@ -144,7 +144,8 @@ public final class LateSignals {
 
   /**
    * Returns the disposition of the winning branch's last record of {@code input}, if any. A dropped
-   * cancellation whose retry found the run closed counts as delivered, and so does a repeated update.
+   * cancellation whose retry found the run closed counts as delivered, and so does a repeated
+   * update.
    */
   public static @Nullable InputDisposition readDisposition(WorkflowRows rows, WorkflowInput input) {
     Branch winner = rows.readTree().getWinningBranch();
@@ -155,7 +156,8 @@ public final class LateSignals {
       return null;
     }
     return occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
-            && (!InputLookup.isDropped(input.getReceipt().getInputId(), occurrence) || EqualUpdates.isRepeated(rows, input))
+            && (!InputLookup.isDropped(input.getReceipt().getInputId(), occurrence)
+                || EqualUpdates.isRepeated(rows, input))
         ? InputDisposition.INPUT_DISPOSITION_DELIVERED
         : occurrence.getDisposition();
   }

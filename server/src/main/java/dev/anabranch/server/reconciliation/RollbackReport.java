@@ -1,7 +1,5 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.server.partition.DroppedInputDeletions;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DISCARDED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
@@ -28,6 +26,8 @@ import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.DroppedInputDeletions;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.store.PartitionTable;
@@ -215,7 +215,8 @@ final class RollbackReport {
         .build();
   }
 
-  private static InputOutcome getInputOutcome(WorkflowRows rows, String inputId, InputOccurrence occurrence) {
+  private static InputOutcome getInputOutcome(
+      WorkflowRows rows, String inputId, InputOccurrence occurrence) {
     return switch (occurrence.getDisposition()) {
       case INPUT_DISPOSITION_DELIVERED ->
           occurrence.getReinjected() && InputIds.isSignalOrMessage(inputId)
@@ -228,7 +229,8 @@ final class RollbackReport {
           yield InputOutcome.INPUT_OUTCOME_REFUSED;
         }
         WorkflowInput row = rows.findLateSignal(inputId);
- yield InputLookup.isDropped(inputId, occurrence) && (row == null || DroppedInputDeletions.isDropped(rows, row))
+        yield InputLookup.isDropped(inputId, occurrence)
+                && (row == null || DroppedInputDeletions.isDropped(rows, row))
             ? InputOutcome.INPUT_OUTCOME_DROPPED
             : InputOutcome.INPUT_OUTCOME_ACCEPTED;
       }

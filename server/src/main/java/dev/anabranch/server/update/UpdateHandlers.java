@@ -1,7 +1,5 @@
 package dev.anabranch.server.update;
 
-import dev.anabranch.server.partition.EqualUpdates;
-import java.util.regex.Pattern;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,6 +10,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateDelivery;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.partition.EqualUpdates;
 import dev.anabranch.server.update.UpdateAdmission.Location;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.update.v1.UpdateRef;
@@ -23,6 +22,7 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Serves the update calls at the partition leader.
@@ -34,25 +34,7 @@ record UpdateHandlers(boolean isRepeatOnly) {
   private static final Pattern RANDOM_UUID =
       Pattern.compile("[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
 
-
   CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
-      LeaderCall call, UpdateWorkflowExecutionRequest request) {
-    if (!request.getWorkflowExecution().getRunId().isEmpty()
-        || !request.getFirstExecutionRunId().isEmpty()
-        || !RANDOM_UUID.matcher(getUpdateId(request)).matches()) {
-      return updateCurrentChain(call, request);
-    }
-    UpdateWaiter waiter =
-        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
-    return awaitEqualUpdate(call, waiter, request)
-        .thenCompose(
-            progress ->
-                progress instanceof UpdateProgress.Found found
-                    ? completedFuture(found.response())
-                    : updateCurrentChain(call, request));
-  }
-
-  private CompletableFuture<UpdateWorkflowExecutionResponse> updateCurrentChain(
       LeaderCall call, UpdateWorkflowExecutionRequest request) {
     return new UpdateAdmission(call, request, /* start= */ null, isRepeatOnly)
         .admitUpdate(
@@ -157,7 +139,8 @@ record UpdateHandlers(boolean isRepeatOnly) {
   }
 
   /**
-   * {@code NOT_FOUND} denies an effect, so it stands only if the named chain never took the update. A request with a random ID that names none can have reached any chain.
+   * {@code NOT_FOUND} denies an effect, so it stands only if the named chain never took the update.
+   * A request with a random ID that names none can have reached any chain.
    */
   private static CompletableFuture<UpdateWorkflowExecutionResponse> checkRefusal(
       LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
@@ -166,20 +149,28 @@ record UpdateHandlers(boolean isRepeatOnly) {
             ? request.getFirstExecutionRunId()
             : request.getWorkflowExecution().getRunId();
     ApiException error = ApiException.fromFailure(failure);
-    if (error.getCode() != Code.NOT_FOUND || (runId.isEmpty() && !RANDOM_UUID.matcher(getUpdateId(request)).matches())) {
+    if (error.getCode() != Code.NOT_FOUND
+        || (runId.isEmpty() && !RANDOM_UUID.matcher(getUpdateId(request)).matches())) {
       throw error;
     }
     UpdateWaiter waiter =
         new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
-    return (runId.isEmpty() ? awaitEqualUpdate(call, waiter, request) : awaitUpdateOfChain(call, waiter, runId, getUpdateId(request)))
+    return (runId.isEmpty()
+            ? awaitEqualUpdate(call, waiter, request)
+            : awaitUpdateOfChain(call, waiter, runId, getUpdateId(request)))
         .thenApply(progress -> progress.requireResponse(() -> error));
   }
 
   private static CompletableFuture<UpdateProgress> awaitEqualUpdate(
       LeaderCall call, UpdateWaiter waiter, UpdateWorkflowExecutionRequest request) {
     return call.getPartition()
-        .readRows(call.getKey(), rows -> EqualUpdates.findLastAcceptance(rows, request.getRequest()))
-        .thenCompose(acceptanceId -> acceptanceId.map(waiter::awaitAcceptedUpdate).orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
+        .readRows(
+            call.getKey(), rows -> EqualUpdates.findLastAcceptance(rows, request.getRequest()))
+        .thenCompose(
+            acceptanceId ->
+                acceptanceId
+                    .map(waiter::awaitAcceptedUpdate)
+                    .orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
   }
 
   CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(

@@ -1,23 +1,24 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import dev.anabranch.protocol.transition.InputReceipt;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import dev.anabranch.protocol.reconciliation.InputOutcome;
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.anabranch.tools.simulation.client.TextPayloads;
-import org.junit.jupiter.api.Test;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
-import dev.anabranch.engine.state.InputIds;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.rpc.Code;
-import dev.anabranch.tools.simulation.worker.Step;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.DeclaredLoss;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 /** An update that names no run is sent again after another chain of runs has begun. */
 class UpdateAcrossChainsTest extends ThreeSiteFixture {
   private static final String RANDOM_ID = "7c9e6679-7425-40de-944b-e07fc1f90ae7";
@@ -60,8 +61,10 @@ class UpdateAcrossChainsTest extends ThreeSiteFixture {
     west.getClient().failOverGracefully();
 
     assertThat(sendUpdate(west, createUpdate(RANDOM_ID))).isEqualTo(runId);
-    for (var newUpdate : List.of(changeArguments(createUpdate(RANDOM_ID)), createUpdate(CHOSEN_ID))) {
-      assertThat(catchApiException(() -> sendUpdate(west, newUpdate)).getCode()).isEqualTo(Code.NOT_FOUND);
+    for (var newUpdate :
+        List.of(changeArguments(createUpdate(RANDOM_ID)), createUpdate(CHOSEN_ID))) {
+      assertThat(catchApiException(() -> sendUpdate(west, newUpdate)).getCode())
+          .isEqualTo(Code.NOT_FOUND);
     }
   }
 
@@ -89,7 +92,13 @@ class UpdateAcrossChainsTest extends ThreeSiteFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void otherUpdateWithTheSameIdLeavesTheLostOneListed(boolean namesChain) {
-    loseWrites(() -> sendUpdate(east, namesChain ? createUpdate(CHOSEN_ID).setFirstExecutionRunId(firstRunId) : changeArguments(createUpdate(CHOSEN_ID))));
+    loseWrites(
+        () ->
+            sendUpdate(
+                east,
+                namesChain
+                    ? createUpdate(CHOSEN_ID).setFirstExecutionRunId(firstRunId)
+                    : changeArguments(createUpdate(CHOSEN_ID))));
     replaceChain(central);
 
     sendUpdate(central, createUpdate(CHOSEN_ID));
@@ -113,11 +122,12 @@ class UpdateAcrossChainsTest extends ThreeSiteFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneRepetitionReplacesOneOfTwoLostUpdates(boolean isInAnotherChain) {
-    loseWrites(() -> {
-      sendUpdate(east, createUpdate(CHOSEN_ID));
-      replaceChain(east);
-      sendUpdate(east, createUpdate(CHOSEN_ID));
-    });
+    loseWrites(
+        () -> {
+          sendUpdate(east, createUpdate(CHOSEN_ID));
+          replaceChain(east);
+          sendUpdate(east, createUpdate(CHOSEN_ID));
+        });
     if (isInAnotherChain) {
       replaceChain(central);
     }
@@ -152,14 +162,18 @@ class UpdateAcrossChainsTest extends ThreeSiteFixture {
     return request;
   }
 
-  private static UpdateWorkflowExecutionRequest.Builder changeArguments(UpdateWorkflowExecutionRequest.Builder request) {
+  private static UpdateWorkflowExecutionRequest.Builder changeArguments(
+      UpdateWorkflowExecutionRequest.Builder request) {
     request.getRequestBuilder().getInputBuilder().mergeArgs(TextPayloads.encodeText("second"));
     return request;
   }
 
   /** Returns the ID of the run whose outcome the response has. */
-  private static String sendUpdate(SimulatedSite site, UpdateWorkflowExecutionRequest.Builder request) {
-    var response = site.getClient().call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request.build());
+  private static String sendUpdate(
+      SimulatedSite site, UpdateWorkflowExecutionRequest.Builder request) {
+    var response =
+        site.getClient()
+            .call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request.build());
     assertThat(response.getOutcome().hasSuccess()).isTrue();
     return response.getUpdateRef().getWorkflowExecution().getRunId();
   }
@@ -170,7 +184,11 @@ class UpdateAcrossChainsTest extends ThreeSiteFixture {
   }
 
   private void resetFirstRun(SimulatedSite site) {
-    site.getClient().call(WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
-        scenario.getRequests().createReset(RequestFactory.createExecution(WORKFLOW_ID, firstRunId), 4));
+    site.getClient()
+        .call(
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createReset(RequestFactory.createExecution(WORKFLOW_ID, firstRunId), 4));
   }
 }
