@@ -23,5 +23,5 @@ release stored no suspension, and the deleted code had derived one before each t
 
 ## The upgrade check is a client
 
-It must run before the upgrade, so it uses only calls that every release serves. No call returns the format version of a branch. Its warnings about
-salvage therefore name the time of the rollback, and include branches that 0.3.0 wrote.
+It must run before the upgrade, so it uses only calls that every release serves. It warned of rolled-back steps until
+[their keys were derived](bugs/ac-4-step-of-an-earlier-format-not-salvaged.md).

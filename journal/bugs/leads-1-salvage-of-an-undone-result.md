@@ -11,8 +11,7 @@ step dispatches nothing while the rest of the tail is arriving.
 
 **Test:** `SalvageTest`, and `SalvageByInputTest.unmarkedStepThatFollowsASalvagedOneWaitsForTheRestOfAStrandedTail`.
 
-**Cost:** After a salvaged step, activities wait for the end of the tail (see [K11](k11-wait-for-a-tail.md)). Failures are salvaged
-from format version 3 on.
+**Cost:** After a salvaged step, activities wait for the end of the tail (see [K11](k11-wait-for-a-tail.md)).
 
 **Failed attempt:** 9d85af32 salvaged nothing of a run if a local activity lay between two lost steps, or a timer did and the winner
 had a new input. The server cannot tell a compensation from any other later step, so an ordinary "charge, sleep, ship" charged
@@ -55,6 +54,4 @@ on its way to B, so the held signal would make another workflow's own timeout fi
 
 ## Earlier formats
 
-A failure that was written before format version 3 has no step key, so the original bug remains for such a losing branch
-(`SalvageTest.doesNotKeepACompensatedStepOfAnEarlierFormat`, an expected failure). Salvaging nothing of a branch with such a failure
-would repeat saved steps, as the failed attempt did. Deriving the key needs a fold of each losing branch, which was not built.
+A failure that was written before format version 3 has no step key. A rebuild [derives it](ac-4-step-of-an-earlier-format-not-salvaged.md).

@@ -9,5 +9,4 @@ the key is part of the fold: stored states and receipts of earlier releases must
 
 **Test:** `SalvageTest.salvagesAStepAndItsSuccessorsOnlyOnTheSameTaskQueue`.
 
-**Cost:** A step on a queue with a generated name runs again if the names differ. So does one on another queue than its run's that one branch scheduled
-before format version 3 and the other after.
+**Cost:** A step on a queue with a generated name runs again if the names differ.

@@ -20,7 +20,7 @@ public final class UpgradeCommand {
   @Command(
       name = "check",
       description =
-          "List what an upgrade of the site would drop or repeat. It changes nothing, and exits with 1 if the upgrade should wait.",
+          "List what an upgrade of the site would drop. It changes nothing, and exits with 1 if the upgrade should wait.",
       footer = {"", "Example:", "  anabranch upgrade check --address east.example.com:7233"})
   static final class CheckCommand implements Callable<Integer> {
     @Option(
@@ -36,7 +36,7 @@ public final class UpgradeCommand {
     @Override
     public Integer call() {
       List<Finding> findings = admin.openStub(stub -> UpgradeChecker.checkSite(stub, isOffline));
-      Report report = new Report(findings.stream().noneMatch(Finding::blocking), findings);
+      Report report = new Report(findings.isEmpty(), findings);
       admin.printResult(report, CheckCommand::printReport);
       return report.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
@@ -44,8 +44,7 @@ public final class UpgradeCommand {
     private static void printReport(Report report, PrintWriter output) {
       for (Finding finding : report.findings()) {
         output.printf(
-            "%s: namespace %s%s: %s%n",
-            finding.blocking() ? "BLOCKING" : "WARNING",
+            "BLOCKING: namespace %s%s: %s%n",
             finding.namespace(),
             finding.workflowId().isEmpty() ? "" : ", workflow " + finding.workflowId(),
             finding.description());

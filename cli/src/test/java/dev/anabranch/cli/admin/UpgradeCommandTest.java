@@ -8,7 +8,6 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
-import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
 import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
@@ -16,8 +15,6 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
-import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,16 +24,12 @@ import org.junit.jupiter.api.Test;
 class UpgradeCommandTest {
   private final DescribeNamespaceResponse.Builder status = DescribeNamespaceResponse.newBuilder();
   private final ListRollbacksResponse.Builder rollbacks = ListRollbacksResponse.newBuilder();
-  private final ReadBranchResponse.Builder lostBranch = ReadBranchResponse.newBuilder();
-  private final DescribeWorkflowExecutionResponse.Builder run =
-      DescribeWorkflowExecutionResponse.newBuilder();
   private boolean isOffline;
 
   UpgradeCommandTest() {
     status.setSite("east").setDeploymentFormatVersion(3).getReconciliationBuilder();
     status.getNamespaceBuilder().setName("freight").addSites("east");
     rollbacks.addRollbacksBuilder().setWorkflowId("shipment").addStepsBuilder();
-    run.getWorkflowExecutionInfoBuilder().setTaskQueue("main");
   }
 
   @Test
@@ -74,32 +67,6 @@ class UpgradeCommandTest {
     assertThat(runCheck().requireOutput()).contains("is ready");
   }
 
-  @Test
-  void warnsOfALostStepOnlyOnAnotherTaskQueue() throws IOException {
-    var queue =
-        lostBranch
-            .addEventsBuilder()
-            .getEventBuilder()
-            .getActivityTaskScheduledEventAttributesBuilder()
-            .getTaskQueueBuilder()
-            .setName("main");
-    assertThat(runCheck().requireOutput()).doesNotContain("WARNING");
-
-    queue.setName("carrier");
-
-    assertThat(runCheck().requireOutput()).contains("WARNING", "shipment", "task queue carrier");
-  }
-
-  @Test
-  void warnsOfALostFailureOnlyWhileTheWorkflowIsOpen() throws IOException {
-    lostBranch.addEventsBuilder().getEventBuilder().getActivityTaskFailedEventAttributesBuilder();
-    assertThat(runCheck().requireOutput()).contains("WARNING", "shipment", "a failed step");
-
-    run.getWorkflowExecutionInfoBuilder().getCloseTimeBuilder();
-
-    assertThat(runCheck().requireOutput()).doesNotContain("WARNING");
-  }
-
   private CommandResult runCheck() throws IOException {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
@@ -115,14 +82,6 @@ class UpgradeCommandTest {
                         createMethod(AdminServiceGrpc.getDescribeNamespaceMethod(), status.build()))
                     .addMethod(
                         createMethod(AdminServiceGrpc.getListRollbacksMethod(), rollbacks.build()))
-                    .addMethod(
-                        createMethod(AdminServiceGrpc.getReadBranchMethod(), lostBranch.build()))
-                    .build())
-            .addService(
-                ServerServiceDefinition.builder(WorkflowServiceGrpc.SERVICE_NAME)
-                    .addMethod(
-                        createMethod(
-                            WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(), run.build()))
                     .build())
             .build()
             .start();

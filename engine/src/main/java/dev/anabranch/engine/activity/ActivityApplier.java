@@ -2,7 +2,6 @@ package dev.anabranch.engine.activity;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.hash.Hasher;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventReferences;
@@ -26,9 +25,7 @@ public final class ActivityApplier {
 
   public static void applyScheduled(RunState.Builder run, HistoryEvent event) {
     var attributes = event.getActivityTaskScheduledEventAttributes();
-    Hasher hasher = Fingerprints.createHasher().putLong(run.getLastStepKey());
-    Fingerprints.putString(hasher, attributes.getActivityType().getName());
-    long stepKey = Fingerprints.putPayloads(hasher, attributes.getInput()).hash().asLong();
+    long stepKey = Fingerprints.getStepKey(run.getLastStepKey(), attributes);
     long timeMillis = Times.toMillis(event.getEventTime());
     if (event.getEventId() <= run.getOrigin().getBaseEventId()) {
       // The timeouts of an activity that a reset inherits count from the reset.
@@ -54,9 +51,8 @@ public final class ActivityApplier {
   public static void addTaskQueueToStepKey(RunState.Builder run) {
     int index = run.getActivitiesCount() - 1;
     PendingActivity activity = run.getActivities(index);
-    Hasher hasher = Fingerprints.createHasher().putLong(activity.getStepKey());
     String queueName = activity.getAttributes().getTaskQueue().getName();
-    long stepKey = Fingerprints.putString(hasher, queueName).hash().asLong();
+    long stepKey = Fingerprints.addTaskQueue(activity.getStepKey(), queueName);
     run.setLastStepKey(stepKey).setActivities(index, activity.toBuilder().setStepKey(stepKey));
   }
 

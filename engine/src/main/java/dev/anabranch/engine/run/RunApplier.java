@@ -55,10 +55,7 @@ public final class RunApplier {
             .setNextEventId(1)
             .setFirstTransitionId(state.getTipId())
             .setTransitionCount(1)
-            .setLastStepKey(
-                Fingerprints.putString(Fingerprints.createHasher(), started.getRunId())
-                    .hash()
-                    .asLong());
+            .setLastStepKey(Fingerprints.getInitialStepKey(started.getRunId()));
     if (!started.getBaseRunId().isEmpty()) {
       // The reset copies or reapplies the signals of the run that it replaces.
       run.setResetTimeMillis(state.getTimestampMillis())

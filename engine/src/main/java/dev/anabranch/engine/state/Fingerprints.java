@@ -25,6 +25,22 @@ public final class Fingerprints {
     return putPayloads(hasher, activity.getInput()).hash().asLong();
   }
 
+  /** Returns the key that precedes the first step of the run {@code runId}. */
+  public static long getInitialStepKey(String runId) {
+    return putString(createHasher(), runId).hash().asLong();
+  }
+
+  /** Returns the key of the step after that of {@code previousKey}, without its task queue. */
+  public static long getStepKey(long previousKey, ActivityTaskScheduledEventAttributes activity) {
+    Hasher hasher =
+        putString(createHasher().putLong(previousKey), activity.getActivityType().getName());
+    return putPayloads(hasher, activity.getInput()).hash().asLong();
+  }
+
+  public static long addTaskQueue(long stepKey, String queueName) {
+    return putString(createHasher().putLong(stepKey), queueName).hash().asLong();
+  }
+
   /** Adds the data of each payload. Metadata is left out, as SDKs send it in varying order. */
   public static Hasher putPayloads(Hasher hasher, Payloads payloads) {
     hasher.putInt(payloads.getPayloadsCount());

@@ -1,6 +1,7 @@
 package dev.anabranch.engine.state;
 
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
@@ -76,23 +77,27 @@ public final class Transitions {
     visitRecords(
         transition,
         (runId, record) -> {
-          if (!record.hasStep() && !record.hasFailedStep()) {
-            return;
+          if (record.hasStep() || record.hasFailedStep()) {
+            steps.add(createStep(transition.getId(), runId, record));
           }
-          CompletedStep.Builder step =
-              CompletedStep.newBuilder()
-                  .setRunId(runId)
-                  .setFailoverVersion(transition.getId().getFailoverVersion())
-                  .setOriginSequence(transition.getId().getOriginSequence());
-          if (record.hasStep()) {
-            step.setReceipt(record.getStep())
-                .setCompletion(getEvent(record).getActivityTaskCompletedEventAttributes());
-          } else {
-            step.setReceipt(record.getFailedStep()).setFailureEvent(getEvent(record));
-          }
-          steps.add(step.build());
         });
     return steps;
+  }
+
+  /** {@code record} must have the receipt of a result or a failure. */
+  public static CompletedStep createStep(TransitionId id, String runId, TransitionRecord record) {
+    CompletedStep.Builder step =
+        CompletedStep.newBuilder()
+            .setRunId(runId)
+            .setFailoverVersion(id.getFailoverVersion())
+            .setOriginSequence(id.getOriginSequence());
+    if (record.hasStep()) {
+      step.setReceipt(record.getStep())
+          .setCompletion(getEvent(record).getActivityTaskCompletedEventAttributes());
+    } else {
+      step.setReceipt(record.getFailedStep()).setFailureEvent(getEvent(record));
+    }
+    return step.build();
   }
 
   public static List<String> getDeletedRunIds(Transition transition) {

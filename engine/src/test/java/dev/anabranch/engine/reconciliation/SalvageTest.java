@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvageTest {
   private static final int LAST_USED_SEQUENCE =
@@ -79,9 +78,6 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A step key from before format version 3 lacks the task queue",
-      withExceptions = AssertionError.class)
   void salvagesAStepOfAnEarlierFormatOnItsOwnTaskQueue() {
     TestBranch winner = loser.fork();
     Command book =
@@ -122,7 +118,7 @@ class SalvageTest {
   }
 
   @Test
-  void repeatsACompensatedStepOfAnEarlierFormatOnItsOwnTaskQueue() {
+  void doesNotKeepACompensatedStepOfAnEarlierFormatOnItsOwnTaskQueue() {
     assertThat(
             keepsCompensatedStepOfEarlierFormat(
                 scheduleActivity(
@@ -131,9 +127,6 @@ class SalvageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A failure from before format version 3 has no step key",
-      withExceptions = AssertionError.class)
   void doesNotKeepACompensatedStepOfAnEarlierFormat() {
     assertThat(keepsCompensatedStepOfEarlierFormat(scheduleActivity("reserve"))).isFalse();
   }

@@ -9,6 +9,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.reconciliation.LegacySteps;
 import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
@@ -328,20 +329,31 @@ public final class TestBranch {
   /** Returns how many of the steps that {@code loser} saved this branch takes over now. */
   public long salvageFrom(TestBranch loser) {
     long salvagedCount = 0;
-    for (Transition transition : loser.transitions) {
-      for (CompletedStep step : Transitions.getCompletedSteps(transition)) {
-        salvagedCount +=
-            decide(
-                decision -> {
-                  SalvageHandler.salvageSteps(
-                      decision,
-                      new SalvageHandler.LostSteps(
-                          Map.of(step.getReceipt().getStepKey(), step), /* areUnused= */ false));
-                  return decision.hasRecords() ? 1 : 0;
-                });
-      }
+    for (CompletedStep step : listLostSteps(loser)) {
+      salvagedCount +=
+          decide(
+              decision -> {
+                SalvageHandler.salvageSteps(
+                    decision,
+                    new SalvageHandler.LostSteps(
+                        Map.of(step.getReceipt().getStepKey(), step), /* areUnused= */ false));
+                return decision.hasRecords() ? 1 : 0;
+              });
     }
     return salvagedCount;
+  }
+
+  /** Returns the steps of {@code loser} as a site stores them for this branch. */
+  public List<CompletedStep> listLostSteps(TestBranch loser) {
+    List<CompletedStep> steps = new ArrayList<>();
+    if (loser.omitsVersion3StepKeys) {
+      LegacySteps derivation = new LegacySteps(getRun().getRunId());
+      transitions.forEach(derivation.createWinnerVisitor());
+      loser.transitions.forEach(derivation.createLoserVisitor(steps::add));
+    } else {
+      loser.transitions.forEach(each -> steps.addAll(Transitions.getCompletedSteps(each)));
+    }
+    return steps;
   }
 
   /** Delivers every outbox entry for {@code target}, and leaves the entries in the outbox. */

@@ -196,7 +196,7 @@ public final class OperationQueues {
     }
     for (int runCount = 0; !queue.operations.isEmpty(); runCount++) {
       Operation<?> operation = queue.operations.element();
-      if (entry.isRebuilding() && !entry.isQuarantined()) {
+      if ((entry.isRebuilding() || entry.hasUncheckedSteps()) && !entry.isQuarantined()) {
         queue.awaitsRebuild = true;
         rebuildRequestHandler.accept(entry);
         return;

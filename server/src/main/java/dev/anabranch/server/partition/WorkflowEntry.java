@@ -171,6 +171,16 @@ public final class WorkflowEntry {
     return !salvageableSteps.isEmpty();
   }
 
+  /** Returns whether an earlier release wrote the salvageable steps, which a rebuild must check. */
+  public boolean hasUncheckedSteps() {
+    return hasSalvageableSteps() && !head.hasLegacySteps();
+  }
+
+  /** Returns whether a rebuild must derive the salvageable steps from the tree. */
+  public boolean mayHaveLegacySteps() {
+    return head.getLegacySteps() || hasUncheckedSteps();
+  }
+
   /** Returns whether a losing branch holds the result of an activity that is pending. */
   public boolean hasSalvageableActivity() {
     return hasSalvageableSteps() && SalvageHandler.hasSalvageableActivity(state, getLostSteps());

@@ -180,6 +180,9 @@ public final class WorkflowWriter {
 
   /** Keeps the result of a step of a losing branch, until the winner completes that step. */
   public void addSalvageableStep(WorkflowEntry entry, CompletedStep step) {
+    if (!entry.mayHaveLegacySteps()) {
+      entry.getHeadBuilder().setLegacySteps(false);
+    }
     if (!entry.hasCapacityFor(step)) {
       discardSalvageableSteps(entry, step.getFailoverVersion());
     }
@@ -306,7 +309,14 @@ public final class WorkflowWriter {
     }
   }
 
-  private void removeSalvageableStep(WorkflowEntry entry, CompletedStep step) {
+  /** Records whether each rebuild must derive the salvageable steps from the tree. */
+  public void setLegacySteps(WorkflowEntry entry, boolean hasLegacySteps) {
+    entry.getHeadBuilder().setLegacySteps(hasLegacySteps);
+    heads.writeHead(entry);
+    cache.updateSize(entry);
+  }
+
+  public void removeSalvageableStep(WorkflowEntry entry, CompletedStep step) {
     long stepKey = step.getReceipt().getStepKey();
     if (entry.removeSalvageableStep(stepKey)) {
       session.delete(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey));

@@ -77,6 +77,11 @@ final class BranchConflictHandler implements ConflictHandler {
   }
 
   @Override
+  public boolean invalidatesLostSteps(WorkflowEntry entry, Transition transition) {
+    return LegacyStepScan.invalidatesSteps(entry, transition);
+  }
+
+  @Override
   public void trackUnfoldedTransition(WorkflowEntry entry, Transition transition) {
     reconciler.trackUnfoldedTransition(entry, transition);
   }
@@ -118,7 +123,9 @@ final class BranchConflictHandler implements ConflictHandler {
     writer.storeTransition(entry, serialized);
     storeRolledBackRecords(entry, work);
     rollbackLog.recordStrandedTransition(entry, transition);
-    if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
+    if (work.getLegacyStepDetector().mayHaveLegacyStepsOf(entry.getState().getRun())) {
+      reconciler.requireRebuild(entry);
+    } else if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
       reconciler.setDirtyFlag(entry);
     }
     if (TransitionIds.ORDER.compare(transition.getId(), entry.getHead().getPurgeBoundaryId()) < 0) {
@@ -218,6 +225,9 @@ final class BranchConflictHandler implements ConflictHandler {
   }
 
   private void storeRolledBackRecords(WorkflowEntry entry, RolledBackRecords work) {
+    if (work.getLegacyStepDetector().mayHaveLegacySteps(entry.getState().getRun())) {
+      writer.setLegacySteps(entry, /* hasLegacySteps= */ true);
+    }
     if (work.hasTooManyResults()) {
       writer.discardSalvageableSteps(entry, work.getLastId().getFailoverVersion());
     }

@@ -48,6 +48,7 @@ final class InlineRebuild {
         .getPacer()
         .chargeCost(BackgroundPacer.getCost(fold.getTransitionCount(), fold.getByteCount()));
     if (!isCurrentAndUnpurged(entry)
+        || entry.mayHaveLegacySteps()
         || !fold.addTransition(winner)
         || !fold.getRunRecords().isEmpty()) {
       return false;

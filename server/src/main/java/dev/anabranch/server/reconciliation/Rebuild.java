@@ -52,6 +52,7 @@ final class Rebuild {
   /** Present once the run rows have been scanned for an ancestor of {@code state}. */
   private @Nullable ChangedRuns changedRuns;
 
+  private @Nullable LegacyStepScan stepScan;
   private long bytesSinceCheckpoint;
   private @Nullable CompletableFuture<Void> pause;
   private boolean isUrgent;
@@ -82,6 +83,9 @@ final class Rebuild {
 
   /** Notes a transition that has just extended the winning branch. */
   void addArrival(Transition transition) {
+    if (stepScan != null) {
+      stepScan.addArrival(transition);
+    }
     if (arrivals.size() < MAX_BUFFERED_TRANSITIONS) {
       arrivals.add(transition);
     }
@@ -199,6 +203,10 @@ final class Rebuild {
       result.complete(fold.getFailure());
     } else if (hasReachedTip && runs == null) {
       continueAfter(scanRuns(fold.getState(), cost));
+    } else if (hasReachedTip && requiresStepScan()) {
+      LegacyStepScan scan = new LegacyStepScan(entry.getTree(), fold.getState().getRun());
+      stepScan = scan;
+      continueAfter(acquirePermit(cost).thenCompose(_ -> scan.replaceSteps(store, entry)));
     } else if (hasReachedTip && runs != null && fold.hasReached(winner)) {
       store.getPacer().chargeCost(cost);
       store
@@ -215,6 +223,10 @@ final class Rebuild {
       }
       continueAfter(acquirePermit(cost));
     }
+  }
+
+  private boolean requiresStepScan() {
+    return entry.mayHaveLegacySteps() && (stepScan == null || !stepScan.isValid(entry.getTree()));
   }
 
   private void foldArrivals(BranchFold fold, Branch winner) {

@@ -127,7 +127,9 @@ final class Reconciler {
   }
 
   private void expediteRebuild(WorkflowEntry entry) {
-    if (!entry.getHead().getReconciling()) {
+    if (!entry.isRebuilding()) {
+      requireRebuild(entry);
+    } else if (!entry.getHead().getReconciling()) {
       setDirtyFlag(entry);
     }
     startRebuild(entry).rebuild().expediteRebuild();
@@ -148,6 +150,9 @@ final class Reconciler {
   /** A rebuild pins its entry. One that waits for memory must not keep the entry reachable. */
   private CompletableFuture<TransitionId> rebuildWithReservation(WorkflowEntry entry) {
     WorkflowKey key = entry.getKey();
+    if (entry.hasUncheckedSteps() && !entry.isRebuilding()) {
+      store.getHeads().beginRebuild(entry);
+    }
     return entry.isRebuilding() && entry.isLarge()
         ? store.runLargeRebuild(
             entry.getChargedBytes(), () -> store.getCache().useEntry(key, this::rebuildAndGetTip))

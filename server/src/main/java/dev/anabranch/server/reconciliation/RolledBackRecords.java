@@ -1,6 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.LegacyStepDetector;
 import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.request.RequestRows;
 import dev.anabranch.engine.state.Transitions;
@@ -26,6 +27,7 @@ final class RolledBackRecords {
   private final List<CompletedStep> steps = new ArrayList<>();
   private final List<RunRecord> runs = new ArrayList<>();
   private final Map<String, InputOccurrence> occurrencesByInputId = new LinkedHashMap<>();
+  private final LegacyStepDetector legacyStepDetector = new LegacyStepDetector();
   private long stepBytes;
   private TransitionId lastId = TransitionIds.NONE;
 
@@ -33,6 +35,7 @@ final class RolledBackRecords {
   boolean addTransition(Transition transition) {
     lastId = transition.getId();
     parts.addTransition(transition);
+    legacyStepDetector.addTransition(transition);
     inputs.addAll(LostInputs.listInputs(transition));
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       occurrencesByInputId.put(
@@ -59,6 +62,10 @@ final class RolledBackRecords {
     inputs.clear();
     occurrencesByInputId.clear();
     runs.clear();
+  }
+
+  LegacyStepDetector getLegacyStepDetector() {
+    return legacyStepDetector;
   }
 
   RollbackParts getParts() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.DroppedInput;
 import dev.anabranch.server.node.ServerOptions;
@@ -34,6 +35,7 @@ class UnreconciledReleaseIT extends ReleaseFixture {
 
     assertInputsAreDeliveredOrListed();
     assertOrphanRunsOnlyForItsParent();
+    assertLostFailureIsSalvaged();
   }
 
   @Test
@@ -47,6 +49,16 @@ class UnreconciledReleaseIT extends ReleaseFixture {
 
     assertInputsAreDeliveredOrListed();
     assertOrphanRunsOnlyForItsParent();
+    // East had no backup, so it has received the earlier release's transitions from west.
+    getClient("east")
+        .getAdminService()
+        .failoverNamespace(
+            FailoverNamespaceRequest.newBuilder()
+                .setNamespace(FixtureWriter.NAMESPACE)
+                .setTargetSite("east")
+                .build());
+    reports.waitForActiveSite(List.of("east"));
+    assertLostFailureIsSalvaged();
   }
 
   private void assertInputsAreDeliveredOrListed() {
@@ -78,6 +90,19 @@ class UnreconciledReleaseIT extends ReleaseFixture {
       request.setPageToken(page.getNextPageToken());
     } while (!request.getPageToken().isEmpty());
     return inputs;
+  }
+
+  private void assertLostFailureIsSalvaged() throws IOException {
+    var workflow =
+        new FixtureWorkflow(getClient(reports.waitForActiveSite(reports.sites())), "lost-failure");
+
+    workflow.scheduleActivity();
+    workflow.scheduleActivity();
+
+    assertThat(workflow.listEventTypes())
+        .containsSubsequence(
+            EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED,
+            EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED);
   }
 
   private void assertOrphanRunsOnlyForItsParent() throws IOException {

@@ -29,6 +29,11 @@ public interface ConflictHandler {
   /** Blocks the workflow until its state is the fold of the winning branch again. */
   void requireRebuild(WorkflowEntry entry);
 
+  /**
+   * Returns whether {@code transition}, which extends the winner, changes the keys of lost steps.
+   */
+  boolean invalidatesLostSteps(WorkflowEntry entry, Transition transition);
+
   /** Records that {@code transition} has extended the winning branch of a rebuilding workflow. */
   void trackUnfoldedTransition(WorkflowEntry entry, Transition transition);
 

@@ -149,6 +149,9 @@ public final class ReplicatedTransitionStore implements TransitionSink {
 
   private StoreResult extendWinner(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
+    if (!entry.isRebuilding() && conflictHandler.invalidatesLostSteps(entry, transition)) {
+      conflictHandler.requireRebuild(entry);
+    }
     if (entry.isRebuilding()) {
       writer.storeTransition(entry, serialized);
       conflictHandler.trackUnfoldedTransition(entry, transition);
