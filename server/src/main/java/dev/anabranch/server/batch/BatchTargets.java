@@ -7,8 +7,10 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.BatchProgress;
+import dev.anabranch.protocol.job.BatchSegment;
 import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.protocol.job.TargetStatus;
+import dev.anabranch.protocol.visibility.AwaitedVersions;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.visibility.ChainLister;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -93,9 +95,13 @@ record BatchTargets(
         .thenCompose(
             versions -> {
               if (!progress.getIsRereading()) {
-                return addMatches(addAwaitedVersions(progress, versions), selection, pageSize);
+                return addMatches(addSegment(progress, versions), selection, pageSize);
               }
-              return Collections.disjoint(versions, progress.getAwaitedVersionsList())
+              return progress.getSegmentsList().stream()
+                      .allMatch(
+                          segment ->
+                              Collections.disjoint(
+                                  versions.getVersionsList(), segment.getAwaitedVersionsList()))
                   ? addMatches(progress, selection, pageSize)
                   : completedFuture(progress);
             });
@@ -115,15 +121,31 @@ record BatchTargets(
     return next.setHasReadLastPage(selectedCount + pageSize >= runs.size()).build();
   }
 
-  private static BatchProgress addAwaitedVersions(BatchProgress progress, List<Long> versions) {
+  /** Only a failover opens a window, so the first page of a version finds all of them. */
+  private static BatchProgress addSegment(BatchProgress progress, AwaitedVersions versions) {
+    boolean isRequired =
+        progress.getSegmentsCount() == 0
+            ? versions.getVersionsCount() > 0
+            : progress.getSegmentsList().getLast().getFailoverVersion()
+                != versions.getFailoverVersion();
     BatchProgress.Builder next = progress.toBuilder();
-    if (progress.getAwaitedVersionsCount() == 0 && !versions.isEmpty()) {
-      next.setRereadPageToken(progress.getNextPageToken());
+    if (isRequired) {
+      next.addSegmentsBuilder()
+          .setPageToken(progress.getNextPageToken())
+          .setFailoverVersion(versions.getFailoverVersion())
+          .addAllAwaitedVersions(versions.getVersionsList());
     }
-    versions.stream()
-        .filter(version -> !progress.getAwaitedVersionsList().contains(version))
-        .forEach(next::addAwaitedVersions);
     return next.build();
+  }
+
+  private static BatchSegment findSegment(BatchProgress progress, WorkflowExecutionInfo run) {
+    return progress.getSegmentsList().reversed().stream()
+        .filter(
+            segment ->
+                segment.getPageToken().isEmpty()
+                    || !ChainLister.precedesPage(run, segment.getPageToken()))
+        .findFirst()
+        .orElse(BatchSegment.getDefaultInstance());
   }
 
   /** A page token is valid at every site. */
@@ -147,10 +169,8 @@ record BatchTargets(
   private static BatchProgress.Builder advanceCursor(
       BatchProgress progress, ByteString nextPageToken) {
     BatchProgress.Builder next = progress.toBuilder();
-    return nextPageToken.isEmpty()
-            && progress.getAwaitedVersionsCount() > 0
-            && !progress.getIsRereading()
-        ? next.setIsRereading(true).setNextPageToken(progress.getRereadPageToken())
+    return nextPageToken.isEmpty() && progress.getSegmentsCount() > 0 && !progress.getIsRereading()
+        ? next.setIsRereading(true).setNextPageToken(progress.getSegments(0).getPageToken())
         : next.setHasReadLastPage(nextPageToken.isEmpty()).setNextPageToken(nextPageToken);
   }
 
@@ -158,12 +178,13 @@ record BatchTargets(
   private CompletableFuture<Optional<BatchTarget>> selectRun(
       BatchProgress progress, WorkflowExecutionInfo run) {
     BatchTarget target = createTarget(run);
+    BatchSegment segment = findSegment(progress, run);
     long changeMillis =
         Times.toMillis(run.hasCloseTime() ? run.getCloseTime() : run.getStartTime());
     CompletableFuture<TargetStatus> inspection =
-        changeMillis <= progress.getMaxStartTimeMillis() && progress.getAwaitedVersionsCount() == 0
+        changeMillis <= progress.getMaxStartTimeMillis() && segment.getAwaitedVersionsCount() == 0
             ? completedFuture(TargetStatus.getDefaultInstance())
-            : inspector.inspectTarget(batch.getNamespace(), progress, target);
+            : inspector.inspectTarget(batch.getNamespace(), progress, segment, target);
     return inspection
         .thenCombine(
             new EarlierBatches(calls, batch.getNamespace(), progress).isProcessed(run),

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RetryAtClient;
+import dev.anabranch.protocol.job.BatchSegment;
 import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.protocol.job.TargetStatus;
 import dev.anabranch.server.frontend.ServerCallOptions;
@@ -38,7 +39,10 @@ record TargetCall(
   CompletableFuture<Outcome> applyOperation() {
     return inspector
         .inspectTarget(
-            job.definition().getBatch().getNamespace(), job.progress().getBatch(), target)
+            job.definition().getBatch().getNamespace(),
+            job.progress().getBatch(),
+            BatchSegment.getDefaultInstance(),
+            target)
         .thenCompose(this::applyToRun)
         .exceptionally(failure -> classifyFailure(Futures.requireApiException(failure)));
   }

@@ -13,6 +13,7 @@ import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.job.BatchProgress;
+import dev.anabranch.protocol.job.BatchSegment;
 import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.protocol.job.InspectTargetRequest;
 import dev.anabranch.protocol.job.TargetStatus;
@@ -55,12 +56,12 @@ final class TargetInspector {
   }
 
   CompletableFuture<TargetStatus> inspectTarget(
-      String namespace, BatchProgress progress, BatchTarget target) {
+      String namespace, BatchProgress progress, BatchSegment segment, BatchTarget target) {
     InspectTargetRequest request =
         InspectTargetRequest.newBuilder()
             .setTarget(target)
             .setMaxStartTimeMillis(progress.getMaxStartTimeMillis())
-            .addAllAwaitedVersions(progress.getAwaitedVersionsList())
+            .setSegment(segment)
             .build();
     // The router throws for an invalid ID, which must fail only this target.
     return completedFuture(target.getExecution().getWorkflowId())
@@ -142,11 +143,14 @@ final class TargetInspector {
     Watermark windowStart =
         call.getPartition()
             .getLagWindows()
-            .getWindowStart(call.getKey().namespaceId(), startId.getFailoverVersion());
+            .getWindowStart(
+                call.getKey().namespaceId(),
+                startId.getFailoverVersion(),
+                request.getSegment().getFailoverVersion());
     status
         .setIsLaterChain(start.getTimeMillis() > request.getMaxStartTimeMillis())
         .setHasStrandedStart(
-            request.getAwaitedVersionsList().contains(startId.getFailoverVersion())
+            request.getSegment().getAwaitedVersionsList().contains(startId.getFailoverVersion())
                 && startId.getOriginSequence() > windowStart.getSequence());
   }
 

@@ -35,7 +35,7 @@ import java.util.function.BiConsumer;
 /**
  * Derives the worker builds and task problems of the runs that releases before 0.4.0 stored, once
  * per partition. It reads the history of each workflow's latest run, at the pace of background
- * work. The same scan finds the {@link StoredOrphans}.
+ * work.
  */
 public final class AttributeBackfill {
   private static final int MAX_PAGE_COST = 256;
@@ -45,7 +45,6 @@ public final class AttributeBackfill {
   private final Partition partition;
   private final LeaderSession session;
   private final BiConsumer<WorkflowKey, RunChange> indexer;
-  private final StoredOrphans orphans;
 
   /** What the history up to {@code tipId} shows of a run whose state then had {@code oldBuilds}. */
   private record Amendment(
@@ -53,7 +52,7 @@ public final class AttributeBackfill {
 
   private static final class Page {
     final List<Amendment> amendments = new ArrayList<>();
-    final List<WorkflowKey> orphanParents = new ArrayList<>();
+
     int cost;
 
     /** Empty after the last page. */
@@ -64,12 +63,11 @@ public final class AttributeBackfill {
     this.partition = partition;
     this.session = partition.getSession();
     this.indexer = indexer;
-    this.orphans = new StoredOrphans(partition);
   }
 
   /** Call it from a service's factory. */
   public void start() {
-    orphans.start();
+
     continueAtStoredCursor();
   }
 
@@ -109,7 +107,6 @@ public final class AttributeBackfill {
                                 page.amendments.stream().map(this::amendRun).toList()))
                     .thenApply(
                         _ -> {
-                          page.orphanParents.forEach(orphans::addParent);
                           session.put(getCursorKey(), page.nextKey);
                           return page.nextKey;
                         }));
@@ -140,9 +137,7 @@ public final class AttributeBackfill {
       throw createConflictError(rows.getKey());
     }
     WorkflowState state = WorkflowLoader.loadState(rows);
-    if (!StoredOrphans.listKeptOrphans(state).isEmpty()) {
-      page.orphanParents.add(rows.getKey());
-    }
+
     RunState run = state.getRun();
     if (run.getPreviousStartedEventId() == 0 && run.getTaskFailureCount() == 0) {
       return;

@@ -34,11 +34,14 @@ import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.orphan.AncestorCheck;
+import dev.anabranch.server.orphan.AncestorClient;
 import dev.anabranch.server.outbox.OutboxModule;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.replication.ReplicationMetrics;
 import dev.anabranch.server.schedule.ScheduleCalls;
+import dev.anabranch.server.schedule.ScheduledRunCheck;
 import dev.anabranch.server.standalone.StandaloneActivityCalls;
 import dev.anabranch.server.update.UpdateCalls;
 import dev.anabranch.server.versioning.VersioningModule;
@@ -126,7 +129,9 @@ public final class Node implements AutoCloseable {
             failover,
             new PinnedRunFinder(topology, router))
         .registerCalls(workflowApi, api);
-    OutboxModule.attachTo(partitionHost, runtime, topology, router);
+    var ancestors = new AncestorClient(topology, router, failover.getDirectory());
+    AncestorCheck.attachTo(partitionHost, ancestors, ScheduledRunCheck::readMode);
+    OutboxModule.attachTo(partitionHost, runtime, topology, router, ancestors);
     wireJobs(runtime, partitionHost);
     wireAdmin(runtime, config);
     wireBackup(runtime, config);

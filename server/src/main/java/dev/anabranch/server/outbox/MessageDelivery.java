@@ -6,6 +6,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.child.OrphanInputs;
+import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.run.StartHandler;
@@ -22,10 +23,12 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.orphan.AncestorClient;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
@@ -62,7 +65,7 @@ final class MessageDelivery {
     this.key = new WorkflowKey(request.getNamespaceId(), message.getTarget().getWorkflowId());
   }
 
-  CompletableFuture<DeliverMessageResponse> deliverMessage() {
+  CompletableFuture<DeliverMessageResponse> deliverMessage(AncestorClient ancestors) {
     return awaitConfirmedStart()
         .thenCompose(_ -> findAddressedRun())
         .thenCompose(
@@ -70,6 +73,7 @@ final class MessageDelivery {
                 readLateSignals()
                     .thenCompose(
                         signals -> updateTarget(run.filter(each -> !Runs.isOpen(each)), signals)))
+        .thenCompose(response -> deferOrphanConflict(ancestors, response))
         .thenCompose(this::recoverOrphanInputs)
         .thenApply(this::omitReplicatedId);
   }
@@ -131,6 +135,26 @@ final class MessageDelivery {
                   .toList());
           return response;
         });
+  }
+
+  /** A child start can overtake the termination of the orphan that has its workflow ID. */
+  private CompletableFuture<DeliverMessageResponse.Builder> deferOrphanConflict(
+      AncestorClient ancestors, DeliverMessageResponse.Builder response) {
+    if (response.getReply().getOutcome() != Outcome.OUTCOME_ALREADY_EXISTS) {
+      return completedFuture(response);
+    }
+    return partition
+        .readWorkflow(key)
+        .thenCompose(target -> ancestors.enforceMode(partition, key, target.state().getRun()))
+        .thenCompose(
+            mode ->
+                partition
+                    .readWorkflow(key)
+                    .thenApply(
+                        target ->
+                            mode == ChildMode.CHILD_MODE_TERMINATED
+                                || Orphans.isClosedOrphan(target.state())))
+        .thenApply(isOrphan -> isOrphan ? DEFERRAL.toBuilder() : response);
   }
 
   private CompletableFuture<DeliverMessageResponse.Builder> recoverOrphanInputs(

@@ -6,6 +6,7 @@ import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.protocol.outbox.AwaitReplicationResponse;
 import dev.anabranch.server.leader.PartitionHost;
+import dev.anabranch.server.orphan.AncestorClient;
 
 /** Attaches the outbox to every partition that a node leads. */
 public final class OutboxModule {
@@ -13,7 +14,11 @@ public final class OutboxModule {
 
   /** Call it before the node starts. */
   public static void attachTo(
-      PartitionHost partitionHost, NodeRuntime runtime, Topology topology, GroupRouter router) {
+      PartitionHost partitionHost,
+      NodeRuntime runtime,
+      Topology topology,
+      GroupRouter router,
+      AncestorClient ancestors) {
     OutboxClient client = new OutboxClient(topology, router);
     LeaderEndpoint<OutboxDispatcher> endpoint =
         partitionHost.attachService(
@@ -27,7 +32,8 @@ public final class OutboxModule {
         (dispatcher, request) ->
             request.getMessage().hasChildModeCommand()
                 ? new ChildModeDelivery(dispatcher.getPartition(), request).deliverCommand()
-                : new MessageDelivery(dispatcher.getPartition(), request).deliverMessage());
+                : new MessageDelivery(dispatcher.getPartition(), request)
+                    .deliverMessage(ancestors));
     endpoint.register(
         OutboxClient.AWAIT_REPLICATION,
         (dispatcher, request) ->

@@ -21,9 +21,10 @@ public interface LagWindows {
   List<Long> listAwaitedVersions(String namespaceId);
 
   /**
-   * Returns how much of {@code version} the next version was activated with. The rest was stranded.
+   * Returns how much of {@code version} the first version from {@code activatedVersion} on was
+   * activated with. The rest was stranded.
    */
-  Watermark getWindowStart(String namespaceId, long version);
+  Watermark getWindowStart(String namespaceId, long version, long activatedVersion);
 
   /**
    * Returns whether one of {@code segments} reaches into such a window whose entries are still

@@ -46,10 +46,11 @@ final class PartitionLagWindows implements LagWindows {
   }
 
   @Override
-  public Watermark getWindowStart(String namespaceId, long version) {
+  public Watermark getWindowStart(String namespaceId, long version, long activatedVersion) {
     List<Watermark> watermarks =
         logs.listLogs(namespaceId).stream()
-            .filter(log -> log.getVersion() > version && log.getDescriptor().hasActivation())
+            .filter(
+                log -> log.getVersion() >= activatedVersion && log.getDescriptor().hasActivation())
             .findFirst()
             .map(log -> log.getDescriptor().getActivation().getWatermarksList())
             .orElse(List.of());

@@ -79,8 +79,6 @@ public enum PartitionTable {
   STOP_MESSAGE(0x32),
   /** (namespace ID): how far the pending children were checked after a restore or a declaration. */
   CHILD_CHECK(0x33),
-  /** (namespace ID, workflow ID): a parent with an orphan of an earlier release. */
-  ORPHAN_PARENT(0x38),
   /** List and count indexes. */
   VISIBILITY(0x40),
   /** (namespace ID, workflow ID): the wake time of a schedule or a batch operation. */

@@ -1,11 +1,13 @@
 package dev.anabranch.server.visibility;
 
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.visibility.AwaitedVersions;
 import dev.anabranch.protocol.visibility.ListPageToken;
 import dev.anabranch.protocol.visibility.ScanRequest;
@@ -15,6 +17,8 @@ import dev.anabranch.server.frontend.PageTokens;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -78,7 +82,7 @@ public final class ChainLister {
    *
    * @param requiresCurrentIndex fail with {@code UNAVAILABLE} while a workflow awaits its rebuild
    */
-  public CompletableFuture<List<Long>> listAwaitedVersions(
+  public CompletableFuture<AwaitedVersions> listAwaitedVersions(
       Selection selection, boolean requiresCurrentIndex, CallContext context) {
     String namespaceId = directory.getStoredNamespace(selection.namespace(), localSite).getId();
     return client
@@ -90,12 +94,23 @@ public final class ChainLister {
                     .setOrder(selection.getOrder())
                     .setRequiresCurrentIndex(requiresCurrentIndex),
             context)
-        .thenApply(
-            partitions ->
-                partitions.stream()
-                    .flatMap(partition -> partition.getVersionsList().stream())
-                    .distinct()
-                    .toList());
+        .thenApply(ChainLister::mergeVersions);
+  }
+
+  private static AwaitedVersions mergeVersions(List<AwaitedVersions> partitions) {
+    long failoverVersion = partitions.getFirst().getFailoverVersion();
+    Set<Long> versions = new TreeSet<>();
+    for (AwaitedVersions partition : partitions) {
+      if (partition.getFailoverVersion() != failoverVersion) {
+        throw new ApiException(
+            Code.UNAVAILABLE, "The failover version has changed during the call.");
+      }
+      versions.addAll(partition.getVersionsList());
+    }
+    return AwaitedVersions.newBuilder()
+        .addAllVersions(versions)
+        .setFailoverVersion(failoverVersion)
+        .build();
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.run.RunDescriptions;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.ReportedProblems;
@@ -23,6 +24,7 @@ import dev.anabranch.protocol.visibility.RunCounts;
 import dev.anabranch.protocol.visibility.RunList;
 import dev.anabranch.protocol.visibility.ScanRequest;
 import dev.anabranch.server.migration.AttributeBackfill;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.LagWindows;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;
@@ -50,6 +52,7 @@ final class PartitionVisibility implements GroupLeader {
   private final LeaderSession session;
   private final WriteLease lease;
   private final LagWindows lagWindows;
+  private final Confirmations confirmations;
   private final NodeClock clock;
   private final RunCounters counters;
 
@@ -57,6 +60,7 @@ final class PartitionVisibility implements GroupLeader {
     this.session = partition.getSession();
     this.lease = partition.getWriteLease();
     this.lagWindows = partition.getLagWindows();
+    this.confirmations = partition.getConfirmations();
     this.clock = clock;
     this.counters = new RunCounters(session);
     partition.addStateListener(this::indexChange);
@@ -110,16 +114,29 @@ final class PartitionVisibility implements GroupLeader {
                     .filter(
                         version ->
                             lagWindows
-                                    .getWindowStart(namespaceId, version)
+                                    .getWindowStart(namespaceId, version, version + 1)
                                     .getCompleteThroughMillis()
                                 <= cutoffMillis)
                     .toList())
-        .thenApply(versions -> AwaitedVersions.newBuilder().addAllVersions(versions).build())
+        .thenCompose(versions -> confirmActivation(namespaceId, versions))
         .thenCompose(
             response ->
                 request.getRequiresCurrentIndex()
                     ? requireCurrentIndex(namespaceId).thenApply(_ -> response)
                     : completedFuture(response));
+  }
+
+  /** The activation defines which starts are stranded, so every later site must have it. */
+  private CompletableFuture<AwaitedVersions> confirmActivation(
+      String namespaceId, List<Long> versions) {
+    long version = lease.getNextTransitionId(namespaceId).getFailoverVersion();
+    AwaitedVersions response =
+        AwaitedVersions.newBuilder().addAllVersions(versions).setFailoverVersion(version).build();
+    return versions.isEmpty() || !confirmations.hasConfirmationQuorum(namespaceId)
+        ? completedFuture(response)
+        : confirmations
+            .awaitConfirmed(namespaceId, TransitionIds.createId(version, 1), Confirmations.TIMEOUT)
+            .thenApply(_ -> response);
   }
 
   /** A quarantined workflow does not count, because only an operator ends its rebuild. */

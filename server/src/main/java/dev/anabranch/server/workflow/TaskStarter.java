@@ -56,6 +56,7 @@ final class TaskStarter {
   private final WorkerCachePolicy cachePolicy;
   private final MultiSiteDispatcher multiSiteDispatcher;
   private final DispatchBarrier barrier;
+  private final AncestorGate ancestorGate;
   private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
   TaskStarter(
@@ -64,13 +65,19 @@ final class TaskStarter {
       QueryRegistry queries,
       WorkerCachePolicy cachePolicy,
       DispatchBarrier barrier,
+      AncestorGate ancestorGate,
       MultiSiteDispatcher multiSiteDispatcher) {
     this.partition = partition;
     this.matcher = matcher;
     this.queries = queries;
     this.cachePolicy = cachePolicy;
     this.barrier = barrier;
+    this.ancestorGate = ancestorGate;
     this.multiSiteDispatcher = multiSiteDispatcher;
+  }
+
+  AncestorGate getAncestorGate() {
+    return ancestorGate;
   }
 
   WorkerCachePolicy getCachePolicy() {
@@ -87,6 +94,7 @@ final class TaskStarter {
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
       if (multiSiteDispatcher.mustWait(update, task)
+          || ancestorGate.requiresPermit(update.getDecision())
           || DispatchBarrier.findAwaitedId(update, task) != null) {
         continue;
       }
@@ -132,6 +140,7 @@ final class TaskStarter {
     tasks.removeIf(
         task ->
             MultiSiteDispatcher.isMultiSite(update, task)
+                || ancestorGate.requiresPermit(update.getDecision())
                 || DispatchBarrier.findAwaitedId(update, task) != null);
     for (Poller poller : pollers) {
       QueueKey queue = QueueKey.fromProto(poller.getQueue());
@@ -146,6 +155,25 @@ final class TaskStarter {
 
   /** Starts the task that {@code hint} names, if it still waits for a poll of this queue. */
   CompletableFuture<StartedTask> startHintedTask(
+      WorkflowTransaction update, TaskHint hint, Poller poller) {
+    if (!ancestorGate.requiresPermit(update.getDecision())) {
+      return startPermittedTask(update, hint, poller);
+    }
+    WorkflowKey key = update.getKey();
+    return update
+        .getCommit()
+        .thenCompose(
+            snapshot ->
+                ancestorGate.requestPermit(snapshot, QueueKey.fromProto(poller.getQueue()), hint))
+        .thenCompose(
+            isPermitted ->
+                isPermitted
+                    ? partition.updateWorkflowAndAwait(
+                        key, next -> startPermittedTask(next, hint, poller))
+                    : completedFuture(StartedTasks.NONE));
+  }
+
+  private CompletableFuture<StartedTask> startPermittedTask(
       WorkflowTransaction update, TaskHint hint, Poller poller) {
     QueueId queue = poller.getQueue();
     DispatchableTask task =

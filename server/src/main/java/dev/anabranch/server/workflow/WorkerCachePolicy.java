@@ -4,20 +4,18 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
-import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
-import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.StartedTasks;
+import dev.anabranch.server.namespace.FailoverPaths;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +48,7 @@ final class WorkerCachePolicy {
     String epoch = run.getRunId() + "@" + decision.getFailoverVersion();
     List<FailoverRecord> failovers = listFailovers(decision);
     if (epoch.equals(poller.getEvictionEpoch())
-        || isLossless(
+        || FailoverPaths.isLossless(
             failovers, getEarliestVersion(run, failovers), decision.getFailoverVersion())) {
       return null;
     }
@@ -77,11 +75,11 @@ final class WorkerCachePolicy {
     long taskVersion = token.getStartTransitionId().getFailoverVersion();
     return token.getHasPartialHistory()
         && taskVersion != decision.getFailoverVersion()
-        && !isReachable(
+        && !FailoverPaths.isReachable(
             listFailovers(decision),
             taskVersion,
             decision.getFailoverVersion(),
-            failover -> isGraceful(failover) || failover.getOnlySiteRestart());
+            failover -> FailoverPaths.isGraceful(failover) || failover.getOnlySiteRestart());
   }
 
   private List<FailoverRecord> listFailovers(Decision decision) {
@@ -103,32 +101,5 @@ final class WorkerCachePolicy {
             run.getOrigin().getRootVersion(),
             Math.min(firstVersion, failovers.getFirst().getSourceVersion()))
         : firstVersion;
-  }
-
-  /** Returns whether only graceful failovers lead from {@code firstVersion} to the current one. */
-  static boolean isLossless(
-      List<FailoverRecord> failovers, long firstVersion, long currentVersion) {
-    return isReachable(failovers, firstVersion, currentVersion, WorkerCachePolicy::isGraceful);
-  }
-
-  private static boolean isGraceful(FailoverRecord failover) {
-    return failover.getKind() == FailoverKind.FAILOVER_KIND_GRACEFUL;
-  }
-
-  /** Returns whether failovers that pass {@code condition} lead to {@code currentVersion}. */
-  private static boolean isReachable(
-      List<FailoverRecord> failovers,
-      long firstVersion,
-      long currentVersion,
-      Predicate<FailoverRecord> condition) {
-    long version = firstVersion;
-    for (FailoverRecord failover : failovers) {
-      if (failover.getSourceVersion() == version
-          && condition.test(failover)
-          && failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED) {
-        version = failover.getTargetVersion();
-      }
-    }
-    return version == currentVersion;
   }
 }

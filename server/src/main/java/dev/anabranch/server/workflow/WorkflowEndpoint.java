@@ -16,6 +16,7 @@ import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.orphan.AncestorClient;
 import dev.anabranch.server.request.RequestDurability;
 import dev.anabranch.server.request.RequestPolicy;
 import dev.anabranch.server.store.WorkflowKey;
@@ -50,6 +51,7 @@ public final class WorkflowEndpoint {
     storedRequests = new StoredRequests(topology.getLocalNode().site(), directory);
     clock = runtime.getClock();
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
+    var ancestors = new AncestorClient(topology, groupRouter, directory);
     AtomicInteger waitingPartitionCount = new AtomicInteger();
     runtime
         .getMeterRegistry()
@@ -58,7 +60,13 @@ public final class WorkflowEndpoint {
         partitionHost.attachService(
             partition ->
                 WorkflowLeader.attachTo(
-                    partition, matcher, cachePolicy, directory, runtime, waitingPartitionCount));
+                    partition,
+                    matcher,
+                    cachePolicy,
+                    directory,
+                    runtime,
+                    ancestors,
+                    waitingPartitionCount));
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);

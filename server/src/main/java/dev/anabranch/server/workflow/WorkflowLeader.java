@@ -5,6 +5,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.TaskBacklog;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.orphan.AncestorClient;
 import dev.anabranch.server.partition.Partition;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -25,6 +26,7 @@ record WorkflowLeader(
       WorkerCachePolicy cachePolicy,
       NamespaceDirectory directory,
       NodeRuntime runtime,
+      AncestorClient ancestors,
       AtomicInteger waitingPartitionCount) {
     TaskBacklog backlog =
         new TaskBacklog(
@@ -43,6 +45,7 @@ record WorkflowLeader(
             queries,
             cachePolicy,
             new DispatchBarrier(partition, backlog),
+            new AncestorGate(partition, backlog, ancestors),
             dispatcher);
     partition.addStateListener(backlog);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);

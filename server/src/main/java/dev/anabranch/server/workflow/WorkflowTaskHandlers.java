@@ -123,7 +123,11 @@ final class WorkflowTaskHandlers {
         RespondWorkflowTaskCompletedResponse.newBuilder()
             .setResetHistoryEventId(completion.resetHistoryEventId());
     String versionId = VersionIds.fromOptions(request.getDeploymentOptions());
-    if (!call.isRelayed() && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
+    boolean requiresPermit =
+        call.getTaskStarter().getAncestorGate().requiresPermit(update.getDecision());
+    if (!requiresPermit
+        && !call.isRelayed()
+        && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
       update.salvageSteps();
       for (long eventId : completion.eagerActivityEventIds()) {
         if (DispatchBarrier.findAwaitedId(update, eventId) == null
@@ -137,6 +141,8 @@ final class WorkflowTaskHandlers {
     boolean isSameRun = update.getDecision().getRun().getRunId().equals(token.getRunId());
     if (!keepsRun
         || !isSameRun
+        // A forced task continues a local activity, which a refusal would repeat.
+        || (requiresPermit && !request.getForceCreateNewWorkflowTask())
         || !request.getReturnNewWorkflowTask()
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.namespace.FailoverPaths;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,22 +24,22 @@ class WorkerCachePolicyTest {
 
   @Test
   void runOfTheCurrentVersionIsNotSuspect() {
-    assertThat(WorkerCachePolicy.isLossless(FAILOVERS, 30, 30)).isTrue();
+    assertThat(FailoverPaths.isLossless(FAILOVERS, 30, 30)).isTrue();
   }
 
   @Test
   void gracefulFailoversLeaveARunUnsuspected() {
-    assertThat(WorkerCachePolicy.isLossless(FAILOVERS, 21, 30)).isTrue();
+    assertThat(FailoverPaths.isLossless(FAILOVERS, 21, 30)).isTrue();
   }
 
   @Test
   void forcedFailoverMakesEarlierRunsSuspect() {
-    assertThat(WorkerCachePolicy.isLossless(FAILOVERS, 20, 30)).isFalse();
+    assertThat(FailoverPaths.isLossless(FAILOVERS, 20, 30)).isFalse();
   }
 
   @Test
   void runThatPredatesTheRecordedFailoversIsSuspect() {
-    assertThat(WorkerCachePolicy.isLossless(FAILOVERS, 10, 30)).isFalse();
+    assertThat(FailoverPaths.isLossless(FAILOVERS, 10, 30)).isFalse();
   }
 
   @Test

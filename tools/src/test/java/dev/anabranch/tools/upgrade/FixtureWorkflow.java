@@ -21,6 +21,7 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.update.v1.Acceptance;
@@ -124,9 +125,14 @@ record FixtureWorkflow(SiteClient client, String workflowId) {
 
   /** The child's task queue is its workflow ID. */
   void startChild(String childId) {
+    startChild(childId, ParentClosePolicy.PARENT_CLOSE_POLICY_UNSPECIFIED);
+  }
+
+  void startChild(String childId, ParentClosePolicy policy) {
     var attributes =
         StartChildWorkflowExecutionCommandAttributes.newBuilder()
             .setWorkflowId(childId)
+            .setParentClosePolicy(policy)
             .setWorkflowType(WorkflowType.newBuilder().setName("Fixture"))
             .setTaskQueue(TaskQueue.newBuilder().setName(childId));
     runWorkflowTask(

@@ -12,6 +12,7 @@ import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
 import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,7 @@ import java.util.stream.Stream;
  *
  * <p>Arguments: the release's directory, an empty working directory, and the ZIP file to create.
  * With a fourth, {@code unreconciled}, it writes the fixture of {@link UnreconciledReleaseIT}
- * instead.
+ * instead, and with {@code orphans} that of {@link FirstReleaseOrphansIT}.
  */
 final class FixtureWriter {
   static final String NAMESPACE = "fixture";
@@ -52,7 +54,7 @@ final class FixtureWriter {
   public static void main(String[] arguments) throws IOException {
     Path release = Path.of(arguments[0]);
     Path workDirectory = Path.of(arguments[1]);
-    boolean isUnreconciled = arguments.length > 3 && arguments[3].equals("unreconciled");
+    String variant = arguments.length > 3 ? arguments[3] : "";
     ClusterOptions options =
         ClusterOptions.newBuilder()
             .setInitialRelease(release)
@@ -67,10 +69,10 @@ final class FixtureWriter {
       FixtureWriter writer = new FixtureWriter(cluster, archive.getPath("/"));
       writer.connectClients();
       writer.createNamespace();
-      if (isUnreconciled) {
-        writer.writeUnreconciledFixture(release, workDirectory);
-      } else {
-        writer.writeFixture(release, workDirectory);
+      switch (variant) {
+        case "unreconciled" -> writer.writeUnreconciledFixture(release, workDirectory);
+        case "orphans" -> writer.writeOrphanFixture();
+        default -> writer.writeFixture(release, workDirectory);
       }
       writer.killAndCopySites();
     }
@@ -173,6 +175,59 @@ final class FixtureWriter {
     reports.waitUntilReconciled();
     // No call shows the delivery of the orphan's suspension.
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+  }
+
+  /** East repeats the start of one schedule, and is too late for that of the other. */
+  private void writeOrphanFixture() throws IOException {
+    List<String> parentIds = List.of("adopting", "closing");
+    parentIds.forEach(parentId -> getWorkflow("west", parentId).startWorkflow());
+    Instant dueTime = Instant.now().plusSeconds(15);
+    createSingleActionSchedule("skipped", dueTime, Duration.ofSeconds(10));
+    createSingleActionSchedule("repeated", dueTime, Duration.ofDays(1));
+    reports.waitUntilReplicated();
+    cluster.holdReplication("west");
+    for (String parentId : parentIds) {
+      getWorkflow("west", parentId).startChild(parentId + "-child");
+      FixtureWorkflow child = getWorkflow("west", parentId + "-child");
+      child.startChild(parentId + "-grandchild", ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON);
+      getWorkflow("west", parentId + "-grandchild").scheduleActivity();
+      child.continueAsNew();
+      child.scheduleActivity();
+    }
+    Uninterruptibles.sleepUninterruptibly(Duration.between(Instant.now(), dueTime.plusSeconds(15)));
+    getWorkflow("west", "skipped").scheduleActivity();
+    failOverByForce("east");
+    parentIds.forEach(parentId -> getWorkflow("east", parentId).sendSignal("winning"));
+    getWorkflow("east", "repeated").scheduleActivity();
+    cluster.heal();
+    reports.waitUntilReconciled();
+  }
+
+  private void createSingleActionSchedule(
+      String scheduleId, Instant dueTime, Duration catchUpWindow) {
+    var request =
+        CreateScheduleRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .setScheduleId(scheduleId)
+            .setRequestId(scheduleId);
+    var schedule = request.getScheduleBuilder();
+    schedule
+        .getSpecBuilder()
+        .addIntervalBuilder()
+        .setInterval(FixtureWorkflow.LONG_DURATION)
+        .setPhase(
+            Durations.fromSeconds(
+                dueTime.getEpochSecond() % FixtureWorkflow.LONG_DURATION.getSeconds()));
+    schedule
+        .getPoliciesBuilder()
+        .setCatchupWindow(Durations.fromSeconds(catchUpWindow.toSeconds()));
+    schedule
+        .getActionBuilder()
+        .getStartWorkflowBuilder()
+        .setWorkflowId(scheduleId)
+        .setWorkflowType(WorkflowType.newBuilder().setName("Scheduled"))
+        .setTaskQueue(TaskQueue.newBuilder().setName(scheduleId));
+    getClient("west").getWorkflowService().createSchedule(request.build());
   }
 
   private FixtureWorkflow getWorkflow(String site, String workflowId) {

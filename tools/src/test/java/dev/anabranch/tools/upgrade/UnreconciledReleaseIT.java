@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.DroppedInput;
@@ -110,8 +109,7 @@ class UnreconciledReleaseIT extends ReleaseFixture {
     FixtureWorkflow orphan = new FixtureWorkflow(client, "orphan");
     FixtureWorkflow parent = new FixtureWorkflow(client, "parent");
     assertThat(orphan.listEventTypes()).contains(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED);
-    // A background scan suspends an orphan of 0.1.0, and no call shows a suspension.
-    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+
     var poll = PollActivityTaskQueueRequest.newBuilder().setNamespace(client.getNamespace());
     poll.getTaskQueueBuilder().setName("orphan");
     assertThat(

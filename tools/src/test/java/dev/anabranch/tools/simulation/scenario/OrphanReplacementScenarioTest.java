@@ -11,7 +11,10 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW
 import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -112,6 +115,48 @@ final class OrphanReplacementScenarioTest {
     DeclaredLoss.rollBackWorkflow(scenario, "east", parentId);
 
     assertChildIsReplaced(east, START_CHILD, rivalRunId);
+  }
+
+  /** The termination of the orphan's child is slower than the start of its replacement. */
+  @ParameterizedTest
+  @EnumSource(names = {"OPEN", "COMPLETED"})
+  void childOfAnOrphanYieldsItsWorkflowIdToAnotherParent(OrphanState state) {
+    String childId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "stop-" + index)
+            .filter(id -> !leaders.findLeader(id).equals(leaders.findLeader("leg")))
+            .filter(id -> !leaders.findLeader(id).equals(leaders.findLeader(parentId)))
+            .findFirst()
+            .orElseThrow();
+    DeclaredLoss.holdReplicationTo(scenario, "east");
+    startChild(west, START_CHILD);
+    completeTask(west, "Leg", List.of(createChildStart(childId, "Stop")));
+    completeTask(west, "Stop", state == OrphanState.OPEN ? List.of() : COMPLETE_RUN);
+    scenario.runFor(DELIVERY_DELAY);
+    DeclaredLoss.declareOtherSitesLost(scenario, "east");
+    east.signalWorkflow(parentId, "rival");
+    scenario.healFaults();
+    NetworkFault slowLink =
+        scenario
+            .getNetwork()
+            .holdFrames(
+                Route.matchOneWay(leaders.findLeader("leg"), leaders.findLeader(childId))
+                    .and(Route.matchClass(TrafficClass.DATA)));
+    scenario.runFor(RECLAMATION_DELAY);
+    east.awaitEvents("leg", EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
+    Command.Builder start = createChildStart(childId, "Detour").toBuilder();
+    start
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE);
+    completeTask(east, "Shipment", List.of(start.build()));
+    scenario.runFor(DELIVERY_DELAY);
+    slowLink.heal();
+    scenario.runFor(RECLAMATION_DELAY);
+
+    assertThat(listChildEventTypes(east))
+        .containsExactly(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED);
+    completeTask(east, "Detour", COMPLETE_RUN);
+    assertChildCompleted(east);
   }
 
   private String startChild(ScenarioClient client, List<Command> commands) {

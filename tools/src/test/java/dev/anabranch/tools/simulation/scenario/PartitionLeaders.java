@@ -33,7 +33,7 @@ public record PartitionLeaders(Scenario scenario, int partitionCount) {
     return findLeader("east", workflowId);
   }
 
-  private NodeId findLeader(String siteName, String workflowId) {
+  public NodeId findLeader(String siteName, String workflowId) {
     SimulatedSite site = scenario.getSite(siteName);
     String namespaceId = site.getClient().describeNamespace().getNamespace().getId();
     GroupId group = new WorkflowKey(namespaceId, workflowId).getGroupId(partitionCount);
