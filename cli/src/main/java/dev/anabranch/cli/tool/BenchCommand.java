@@ -84,7 +84,8 @@ public final class BenchCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "STEPS/S",
       description =
-          "One open-loop phase for each rate. Default: a closed-loop phase, then 70%% of its rate.")
+          "One open-loop phase for each rate, or a closed loop for 0."
+              + " Default: a closed-loop phase, then 70%% of its rate.")
   private List<Double> rates = new ArrayList<>();
 
   @Option(
@@ -197,6 +198,20 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Continue after the last rate, and find the highest with a p99 of 50 ms.")
   private boolean searchesRate;
 
+  @Option(
+      names = "--saturate",
+      description = "At the end, double the concurrency of a closed loop until throughput is flat.")
+  private boolean saturates;
+
+  @Option(
+      names = "--progress-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "5m",
+      description =
+          "Fail after this time without a step, accepted call or result."
+              + " Default: ${DEFAULT-VALUE}.")
+  private Duration progressTimeout;
+
   @Mixin private NodeOptions nodeOptions;
   @Mixin private OutputOptions output;
 
@@ -251,6 +266,8 @@ public final class BenchCommand implements Callable<Integer> {
             pidsByGroup,
             activeNodes,
             searchesRate ? MAX_P99 : null,
+            saturates,
+            progressTimeout,
             timelineFile);
     BenchReport report = Benchmark.runBenchmark(options, output::printProgress);
     output.print(report, writer -> printReport(report, writer));
@@ -300,11 +317,20 @@ public final class BenchCommand implements Callable<Integer> {
 
   private void printReport(BenchReport report, PrintWriter writer) {
     BenchPrinter.printReport(report, writer);
-    if (searchesRate) {
-      long rate = Math.round(RateSearch.findHighestRate(report.phases(), MAX_P99));
+    if (searchesRate && (rates.isEmpty() || rates.getLast() > 0)) {
       writer.printf(
-          "Highest rate with a p99 of %d ms: %d steps/s%s%n",
-          MAX_P99.toMillis(), rate, coreCount == null ? "" : ", " + rate / coreCount + " per core");
+          "Highest rate with a p99 of %d ms: %s%n",
+          MAX_P99.toMillis(), formatRate(RateSearch.findHighestRate(report.phases(), MAX_P99)));
     }
+    if (saturates) {
+      writer.println(
+          "Saturation throughput: "
+              + formatRate(RateSearch.findSaturationThroughput(report.phases())));
+    }
+  }
+
+  private String formatRate(double stepsPerSecond) {
+    long rate = Math.round(stepsPerSecond);
+    return rate + " steps/s" + (coreCount == null ? "" : ", " + rate / coreCount + " per core");
   }
 }

@@ -5,9 +5,13 @@ import dev.anabranch.tools.bench.BenchReport;
 import dev.anabranch.tools.client.LatencySummary;
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Prints a benchmark report as text. */
 final class BenchPrinter {
+  private static final int MAX_PRINTED_POOL_COUNT = 8;
+
   private BenchPrinter() {}
 
   static void printReport(BenchReport report, PrintWriter writer) {
@@ -35,25 +39,68 @@ final class BenchPrinter {
       }
       phase
           .cpuMicrosPerStep()
-          .forEach((group, micros) -> table.addRow("CPU per step, " + group, micros + " us"));
+          .forEach(
+              (group, micros) ->
+                  table.addRow(
+                      "CPU per step, " + group, micros + " us" + formatThreadPools(phase, group)));
+      addResourceRows(table, phase);
       BenchReport.Storage storage = phase.storagePerStep();
       if (storage != null) {
         table.addRow(
             "Storage per step, active",
             String.format(
                 Locale.ROOT,
-                "%.2f loads, %.2f disk reads, %.1f KB read, %.1f KB written",
+                "%.2f loads, %.2f disk reads, %.1f KB read, %.1f KB written (%.1f per replica)",
                 storage.loadCount(),
                 storage.diskReadCount(),
                 storage.readBytes() / 1000,
-                storage.writtenBytes() / 1000));
+                storage.writtenBytes() / 1000,
+                storage.writtenBytesPerReplica() / 1000));
       }
       table.print(writer);
     }
     writer.printf(
         "%n%d workflow results checked, %d failures, %d steps repeated%n",
         report.checkedWorkflowCount(), report.failureCount(), report.repeatedStepCount());
+    BenchReport.Repeats repeats = report.repeats();
+    if (repeats != null) {
+      writer.printf(
+          "Repeats: %d of saved steps, %d after timeouts, %d of completed or refused workflows%n",
+          repeats.savedCount(), repeats.timeoutCount(), repeats.untrackedCount());
+    }
     report.failures().forEach(failure -> writer.println("  " + failure));
+  }
+
+  private static String formatThreadPools(BenchReport.Phase phase, String group) {
+    Map<String, Long> microsByPool = phase.threadCpuMicrosPerStep().getOrDefault(group, Map.of());
+    return microsByPool.isEmpty()
+        ? ""
+        : microsByPool.entrySet().stream()
+            .limit(MAX_PRINTED_POOL_COUNT)
+            .map(pool -> pool.getKey() + " " + pool.getValue())
+            .collect(Collectors.joining(", ", " (", ")"));
+  }
+
+  private static void addResourceRows(TextTable table, BenchReport.Phase phase) {
+    BenchReport.GeneratorCpu generator = phase.generatorCpu();
+    table.addRow(
+        "Load generator CPU",
+        String.format(
+            Locale.ROOT,
+            "%.2f of %d cores",
+            generator.usedCoreCount(),
+            generator.allowedCoreCount()));
+    phase
+        .stolenCpuShare()
+        .forEach(
+            (group, share) ->
+                table.addRow(
+                    "Stolen CPU time, " + group,
+                    String.format(Locale.ROOT, "%.1f%%", 100 * share)));
+    Long allocatedBytes = phase.allocatedBytesPerStep();
+    if (allocatedBytes != null) {
+      table.addRow("Allocated per step, active", allocatedBytes / 1000 + " KB");
+    }
   }
 
   private static void addLatencyRow(TextTable table, String label, LatencySummary latency) {

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a benchmark run.
  *
  * @param addresses one client and one worker connect to each
- * @param rates the steps per second of each open-loop phase; if empty, a closed-loop phase finds
- *     the saturation throughput and one open-loop phase runs below it
+ * @param rates the steps per second of each phase, or 0 for a closed loop; if empty, a closed-loop
+ *     phase finds the saturation throughput and one open-loop phase runs below it
  * @param concurrency the concurrent operations of closed-loop phases
  * @param size the workload's size parameter, or 0 for its default; see {@link WorkloadKind}
  * @param phasesPerRate the consecutive phases at each rate, between which the load continues
  * @param serverPids the processes whose CPU time is reported, by the name of their group
  * @param activeNodes the local processes whose storage work is reported
  * @param maxP99 if set, the phases search for the highest rate that holds this step latency
+ * @param saturates whether closed-loop phases at the end search for the highest throughput
+ * @param progressTimeout the run fails after this time without a step, accepted call or result
  * @param timelineFile if set, receives the latency of each second
  */
 public record BenchOptions(
@@ -40,6 +42,8 @@ public record BenchOptions(
     Map<String, List<Long>> serverPids,
     List<ClusterStatus.Node> activeNodes,
     @Nullable Duration maxP99,
+    boolean saturates,
+    Duration progressTimeout,
     @Nullable Path timelineFile) {
 
   /** The poller count that leaves all options of SDK workers at their defaults. */
@@ -99,7 +103,8 @@ public record BenchOptions(
 
   public BenchOptions {
     checkArgument(!addresses.isEmpty(), "no address is given");
-    checkArgument(rates.stream().allMatch(rate -> rate > 0), "rates must be positive: %s", rates);
+    checkArgument(
+        rates.stream().allMatch(rate -> rate >= 0), "rates must not be negative: %s", rates);
     checkArgument(concurrency > 0, "concurrency must be positive: %s", concurrency);
     checkArgument(
         cold.populationFile() == null || workload == WorkloadKind.COLD,
@@ -113,6 +118,12 @@ public record BenchOptions(
         maxP99 == null || phasesPerRate == 1,
         "a search has one phase per rate, not %s",
         phasesPerRate);
+    checkArgument(
+        !saturates || (workload != WorkloadKind.TIMERS && workload != WorkloadKind.BURST),
+        "the workload %s has no saturation throughput",
+        workload);
+    checkArgument(
+        progressTimeout.isPositive(), "the progress timeout must be positive: %s", progressTimeout);
     checkArgument(size >= 0, "size must not be negative: %s", size);
     checkArgument(duration.isPositive(), "duration must be positive: %s", duration);
     checkArgument(phasesPerRate > 0, "the phase count must be positive: %s", phasesPerRate);

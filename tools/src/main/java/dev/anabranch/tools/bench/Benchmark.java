@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Runs one workload, on a new task queue and with new workflow IDs. */
@@ -28,6 +29,7 @@ public final class Benchmark {
   private static final Duration SEARCH_WARM_UP = Duration.ofSeconds(2);
   private static final int MAX_RAMP_UP_SECONDS = 30;
   private static final double RAMPED_UP_SHARE = 0.9;
+  private static final double MIN_SATURATION_GAIN = 1.05;
 
   private final BenchOptions options;
   private final Consumer<String> progress;
@@ -73,7 +75,7 @@ public final class Benchmark {
         sites.forEach(site -> workers.add(benchmark.startWorker(workers.size(), site)));
       }
       try (Closeable _ = benchmark.startTimeline()) {
-        return benchmark.client.createReport(options, benchmark.measureWorkload());
+        return benchmark.client.createReport(options, benchmark.measureWithTimeout());
       }
     } finally {
       workers.forEach(BenchWorker::close);
@@ -131,6 +133,20 @@ public final class Benchmark {
     return cacheSize > 0
         ? new BenchWorker.Settings(taskQueue, pollerCount, cacheSize, false)
         : new BenchWorker.Settings(taskQueue, pollerCount, COLD_CACHE_SIZE, true);
+  }
+
+  private List<BenchReport.Phase> measureWithTimeout() throws IOException {
+    Optional<List<BenchReport.Phase>> phases =
+        ProgressWatchdog.runTask(
+            this::measureWorkload, client::getProgressCount, options.progressTimeout());
+    if (phases.isEmpty()) {
+      String description =
+          "Progress timeout: no step, accepted call or result for %d s"
+              .formatted(options.progressTimeout().toSeconds());
+      progress.accept(description);
+      client.recordFailure(description);
+    }
+    return phases.orElseGet(meter::getCompletedPhases);
   }
 
   private List<BenchReport.Phase> measureWorkload() throws IOException {
@@ -192,7 +208,7 @@ public final class Benchmark {
       phases.addAll(
           measureLoad(workload, rate, phases.isEmpty() ? options.warmUp() : Duration.ZERO));
     }
-    if (options.maxP99() != null) {
+    if (options.maxP99() != null && rates.getLast() > 0) {
       RateSearch search = new RateSearch(options.maxP99());
       for (search.addPhase(phases.getLast());
           !search.isFinished();
@@ -201,6 +217,24 @@ public final class Benchmark {
         phases.addAll(measureLoad(workload, search.getNextRate(), SEARCH_WARM_UP));
       }
     }
+    if (options.saturates()) {
+      phases.addAll(measureSaturation(workload));
+    }
+    return phases;
+  }
+
+  /** Doubles the concurrency of a closed loop until the throughput stops rising. */
+  private List<BenchReport.Phase> measureSaturation(Workload workload) throws IOException {
+    List<BenchReport.Phase> phases = new ArrayList<>();
+    int concurrency = options.concurrency();
+    double previousThroughput;
+    do {
+      previousThroughput = RateSearch.findSaturationThroughput(phases);
+      waitUntilIdle();
+      phases.addAll(measureLoad(workload, 0, SEARCH_WARM_UP, concurrency));
+      concurrency *= 2;
+    } while (RateSearch.findSaturationThroughput(phases)
+        > MIN_SATURATION_GAIN * previousThroughput);
     return phases;
   }
 
@@ -213,13 +247,18 @@ public final class Benchmark {
     } while (ledger.getStepCount() > previousStepCount);
   }
 
-  /** Runs open loop at {@code rate} steps per second, or closed loop if it is 0. */
   private List<BenchReport.Phase> measureLoad(Workload workload, double rate, Duration warmUp)
       throws IOException {
+    return measureLoad(workload, rate, warmUp, options.concurrency());
+  }
+
+  /** Runs open loop at {@code rate} steps per second, or closed loop if it is 0. */
+  private List<BenchReport.Phase> measureLoad(
+      Workload workload, double rate, Duration warmUp, int concurrency) throws IOException {
     try (LoadSource load = new LoadSource(workload, client, ledger)) {
       if (rate == 0) {
-        progress.accept("Closed loop with " + options.concurrency() + " concurrent operations");
-        load.startClosedLoop(options.concurrency());
+        progress.accept("Closed loop with " + concurrency + " concurrent operations");
+        load.startClosedLoop(concurrency);
       } else {
         progress.accept("Open loop at " + Math.round(rate) + " steps/s");
         load.startOpenLoop(rate, warmUp.dividedBy(2));

@@ -30,7 +30,7 @@ final class LoadSource implements AutoCloseable {
       operations.execute(
           () -> {
             while (!stopped && !client.hasFailures()) {
-              runOperation(StepLedger.getWallTimeMicros());
+              client.runRecordingFailure(workload::runClosedLoopOperation);
             }
           });
     }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.HdrHistogram.Histogram;
 
@@ -28,6 +29,7 @@ final class PhaseMeter {
   private final List<ClusterStatus.Node> activeNodes;
   private final CacheMissCounter missCounter;
   private final Map<String, List<Long>> pidsByGroup;
+  private final List<BenchReport.Phase> completedPhases = new CopyOnWriteArrayList<>();
 
   PhaseMeter(
       StepLedger ledger,
@@ -49,12 +51,22 @@ final class PhaseMeter {
 
   BenchReport.Phase measurePhase(double offeredStepsPerSecond, Duration duration)
       throws IOException {
+    // A thread dump pauses its node, which would add to the latency of an open loop.
+    AllocationMeter allocationMeter =
+        new AllocationMeter(offeredStepsPerSecond == 0 ? activeNodes : List.of(), ledger);
     long endNanos = System.nanoTime() + duration.toNanos();
-    return measurePhase(offeredStepsPerSecond, () -> System.nanoTime() - endNanos >= 0);
+    return measurePhase(
+        offeredStepsPerSecond, () -> System.nanoTime() - endNanos >= 0, allocationMeter);
   }
 
   /** Measures from now until {@code isOver} returns true. */
   BenchReport.Phase measurePhase(double offeredStepsPerSecond, BooleanSupplier isOver)
+      throws IOException {
+    return measurePhase(offeredStepsPerSecond, isOver, new AllocationMeter(List.of(), ledger));
+  }
+
+  private BenchReport.Phase measurePhase(
+      double offeredStepsPerSecond, BooleanSupplier isOver, AllocationMeter allocationMeter)
       throws IOException {
     StorageMeter storageMeter = new StorageMeter(activeNodes);
     ledger.takeStepLatencyMicros();
@@ -63,6 +75,9 @@ final class PhaseMeter {
     missCounter.takeSummary();
     Map<Long, Long> initialCpuNanos =
         Maps.toMap(Iterables.concat(pidsByGroup.values()), PhaseMeter::readCpuNanos);
+    Map<String, ThreadCpuMeter> threadMeters = new LinkedHashMap<>();
+    pidsByGroup.forEach((group, pids) -> threadMeters.put(group, new ThreadCpuMeter(pids)));
+    StealMeter stealMeter = new StealMeter();
     Histogram lagMicros = new Histogram(3);
     long startNanos = System.nanoTime();
     do {
@@ -83,17 +98,34 @@ final class PhaseMeter {
                   .sum();
           cpuByGroup.put(group, cpuNanos / 1000 / stepCount);
         });
-    return new BenchReport.Phase(
-        offeredStepsPerSecond,
-        stepMicros.getTotalCount() / seconds,
-        callMicros.getTotalCount() / seconds,
-        client.takeRefusedCallCount() / seconds,
-        LatencySummary.summarizeMicros(stepMicros),
-        LatencySummary.summarizeMicros(callMicros),
-        LatencySummary.summarizeMicros(lagMicros),
-        missCounter.takeSummary(),
-        cpuByGroup,
-        storageMeter.computeCostPerStep(stepCount));
+    long generatorPid = ProcessHandle.current().pid();
+    long generatorNanos =
+        readCpuNanos(generatorPid) - initialCpuNanos.getOrDefault(generatorPid, 0L);
+    BenchReport.Phase phase =
+        new BenchReport.Phase(
+            offeredStepsPerSecond,
+            stepMicros.getTotalCount() / seconds,
+            callMicros.getTotalCount() / seconds,
+            client.takeRefusedCallCount() / seconds,
+            LatencySummary.summarizeMicros(stepMicros),
+            LatencySummary.summarizeMicros(callMicros),
+            LatencySummary.summarizeMicros(lagMicros),
+            missCounter.takeSummary(),
+            cpuByGroup,
+            new LinkedHashMap<>(
+                Maps.transformValues(threadMeters, meter -> meter.computeMicrosPerStep(stepCount))),
+            stealMeter.computeStolenShares(pidsByGroup),
+            new BenchReport.GeneratorCpu(
+                generatorNanos / 1e9 / seconds, Runtime.getRuntime().availableProcessors()),
+            storageMeter.computeCostPerStep(stepCount),
+            // Last, because the load continues during the thread dumps.
+            allocationMeter.computeBytesPerStep());
+    completedPhases.add(phase);
+    return phase;
+  }
+
+  List<BenchReport.Phase> getCompletedPhases() {
+    return List.copyOf(completedPhases);
   }
 
   private void sampleLag(Histogram lagMicros) {

@@ -25,6 +25,15 @@ public final class RateSearch {
     return search.highestHeldRate;
   }
 
+  /** Returns the highest throughput of a closed-loop phase in {@code phases}, or 0. */
+  public static double findSaturationThroughput(List<BenchReport.Phase> phases) {
+    return phases.stream()
+        .filter(phase -> phase.offeredStepsPerSecond() == 0)
+        .mapToDouble(BenchReport.Phase::stepsPerSecond)
+        .max()
+        .orElse(0);
+  }
+
   void addPhase(BenchReport.Phase phase) {
     double rate = phase.offeredStepsPerSecond();
     if (phase.stepLatency().p99Millis() <= maxP99.toMillis()

@@ -38,6 +38,7 @@ final class ScriptClient {
   private final String taskQueue;
   private final String identity;
   private final LongAdder refusedCallCount = new LongAdder();
+  private final LongAdder acceptedCallCount = new LongAdder();
   private final Recorder callLatencyMicros = new Recorder(3);
   private final AtomicLong checkedWorkflowCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
@@ -182,19 +183,34 @@ final class ScriptClient {
     return callLatencyMicros.getIntervalHistogram();
   }
 
+  /** Returns a count that rises with each new step, accepted call and checked result. */
+  long getProgressCount() {
+    return ledger.getStepCount() + acceptedCallCount.sum() + checkedWorkflowCount.get();
+  }
+
   BenchReport createReport(BenchOptions options, List<BenchReport.Phase> phases) {
+    boolean hasProtocolWorkers =
+        options.driver() == BenchOptions.Driver.PROTOCOL || options.background().fleetSize() > 0;
+    long savedCount = ledger.getRepeatedSavedStepCount();
+    long untrackedCount = ledger.getUntrackedStepCount();
+    long repeatedCount = ledger.getRepeatedStepCount();
+    long timeoutCount = Math.max(0, repeatedCount - savedCount - untrackedCount);
     return new BenchReport(
         options.workload().toString(),
         options.driver().name().toLowerCase(Locale.ROOT),
         phases,
         checkedWorkflowCount.get(),
-        ledger.getRepeatedStepCount(),
+        repeatedCount,
+        hasProtocolWorkers && !ledger.isShared()
+            ? new BenchReport.Repeats(savedCount, timeoutCount, untrackedCount)
+            : null,
         failureCount.get(),
         getFailures());
   }
 
   void recordCall(long intendedMicros) {
     long latencyMicros = Math.max(0, StepLedger.getWallTimeMicros() - intendedMicros);
+    acceptedCallCount.increment();
     callLatencyMicros.recordValue(latencyMicros);
     ledger.getTimeline().recordCall(latencyMicros);
   }

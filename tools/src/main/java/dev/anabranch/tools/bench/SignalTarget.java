@@ -1,5 +1,6 @@
 package dev.anabranch.tools.bench;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -14,12 +15,14 @@ final class SignalTarget {
   private final Queue<Integer> refusedIndexes = new ArrayDeque<>(0);
 
   private int signalCount;
+  private int acceptedCount;
   private boolean isReplacementClaimed;
   private boolean isClosed;
 
   SignalTarget(ScriptClient.Started workflow, int signalCount) {
     this.workflow = workflow;
     this.signalCount = signalCount;
+    this.acceptedCount = signalCount;
   }
 
   ScriptClient.Started getWorkflow() {
@@ -28,6 +31,12 @@ final class SignalTarget {
 
   synchronized int getSignalCount() {
     return signalCount;
+  }
+
+  /** Returns the number of accepted signals that cause a step, including this one. */
+  @CanIgnoreReturnValue
+  synchronized int countAcceptedSignal() {
+    return ++acceptedCount;
   }
 
   /** Returns the index for a signal, or {@link #NO_INDEX} if it would exceed the maximum count. */

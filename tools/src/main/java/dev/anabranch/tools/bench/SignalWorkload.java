@@ -4,11 +4,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.tools.client.Parallel;
 import dev.anabranch.tools.client.Zipf;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -30,6 +30,7 @@ final class SignalWorkload implements Workload {
   /** Few enough to stay in the caches of three workers. */
   private static final int PREPARATION_CONCURRENCY = 384;
 
+  private static final int ATTEMPTS_BEFORE_BACKOFF = 16;
   private static final Duration STEP_WAIT_TIMEOUT = Duration.ofMinutes(10);
 
   /**
@@ -110,14 +111,28 @@ final class SignalWorkload implements Workload {
   /** No operation waits for another: a signal avoids a workflow whose replacement is overdue. */
   @Override
   public void runOperation(long intendedMicros) {
+    signalAnyWorkflow(intendedMicros, /* awaitsStep= */ false);
+  }
+
+  /** A server accepts signals faster than it runs steps, so its backlog would have no bound. */
+  @Override
+  public void runClosedLoopOperation() {
+    signalAnyWorkflow(StepLedger.getWallTimeMicros(), /* awaitsStep= */ true);
+  }
+
+  private void signalAnyWorkflow(long intendedMicros, boolean awaitsStep) {
     RandomGenerator random = ThreadLocalRandom.current();
-    boolean isSent =
+    int rank =
         random.nextDouble() < shape.busyShare()
-            && trySignal(Zipf.sampleIndex(random, shape.busyCount()), intendedMicros);
-    while (!isSent && !client.hasFailures()) {
-      isSent = trySignal(random.nextInt(targets.length()), intendedMicros);
-      if (!isSent) {
-        LockSupport.parkNanos(1);
+            ? Zipf.sampleIndex(random, shape.busyCount())
+            : random.nextInt(targets.length());
+    for (int attempt = 1;
+        !client.hasFailures() && !trySignal(rank, intendedMicros, awaitsStep);
+        attempt++) {
+      rank = random.nextInt(targets.length());
+      if (attempt % ATTEMPTS_BEFORE_BACKOFF == 0) {
+        // Thousands of spinning operations would starve the workers that complete the workflows.
+        Uninterruptibles.sleepUninterruptibly(CallRetries.REFUSAL_DELAY);
       }
     }
   }
@@ -146,15 +161,26 @@ final class SignalWorkload implements Workload {
   }
 
   /** Returns false if the workflow at {@code rank} takes no more signals. */
-  private boolean trySignal(int rank, long intendedMicros) {
+  private boolean trySignal(int rank, long intendedMicros, boolean awaitsStep) {
     SignalTarget target = targets.get(rank);
     int signalIndex = target.reserveIndex(shape.maxSignalCount() * 3 / 2);
     if (signalIndex == SignalTarget.NO_INDEX) {
       return false;
     }
     SignalPayload signal = new SignalPayload(signalIndex, intendedMicros, false);
-    if (!client.offerSignal(target.getWorkflow(), signal) && !target.releaseIndex(signalIndex)) {
+    boolean isAccepted = client.offerSignal(target.getWorkflow(), signal);
+    if (!isAccepted && !target.releaseIndex(signalIndex)) {
       sendSignal(target, signalIndex, false);
+    }
+    if (isAccepted) {
+      int acceptedCount = target.countAcceptedSignal();
+      if (awaitsStep) {
+        try {
+          target.getWorkflow().entry().waitForSteps(acceptedCount, STEP_WAIT_TIMEOUT);
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
     }
     if (target.claimReplacement(shape.maxSignalCount())) {
       targets.set(rank, startWorkflow());
@@ -186,6 +212,9 @@ final class SignalWorkload implements Workload {
         target.getWorkflow(),
         new SignalPayload(signalIndex, StepLedger.getWallTimeMicros(), isFinal))) {
       Uninterruptibles.sleepUninterruptibly(CallRetries.REFUSAL_DELAY);
+    }
+    if (!isFinal) {
+      target.countAcceptedSignal();
     }
   }
 

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures the workflow loads and the disk traffic of local nodes, from its creation on. Linux. */
 final class StorageMeter {
+  private static final int MAX_REPLICA_COUNT = 3;
+
   private final List<ClusterStatus.Node> nodes;
   private final BenchReport.@Nullable Storage initial;
 
@@ -33,7 +35,8 @@ final class StorageMeter {
         (current.loadCount() - initial.loadCount()) / stepCount,
         (current.diskReadCount() - initial.diskReadCount()) / stepCount,
         (current.readBytes() - initial.readBytes()) / stepCount,
-        (current.writtenBytes() - initial.writtenBytes()) / stepCount);
+        (current.writtenBytes() - initial.writtenBytes()) / stepCount,
+        (current.writtenBytesPerReplica() - initial.writtenBytesPerReplica()) / stepCount);
   }
 
   private static BenchReport.@Nullable Storage tryReadTotals(List<ClusterStatus.Node> nodes) {
@@ -57,7 +60,12 @@ final class StorageMeter {
       readBytes += parseCounter(counters, "read_bytes");
       writtenBytes += parseCounter(counters, "write_bytes");
     }
-    return new BenchReport.Storage(loadCount, readDiskReadCount(), readBytes, writtenBytes);
+    return new BenchReport.Storage(
+        loadCount,
+        readDiskReadCount(),
+        readBytes,
+        writtenBytes,
+        writtenBytes / Math.min(MAX_REPLICA_COUNT, nodes.size()));
   }
 
   private static double parseCounter(String text, String name) {

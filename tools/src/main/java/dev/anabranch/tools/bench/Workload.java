@@ -10,6 +10,11 @@ interface Workload {
   /** Runs one operation that was due at the wall-clock time {@code intendedMicros}. */
   void runOperation(long intendedMicros);
 
+  /** Runs one operation of a closed loop, and returns once it has caused its steps. */
+  default void runClosedLoopOperation() {
+    runOperation(StepLedger.getWallTimeMicros());
+  }
+
   /** Creates the state that operations need. */
   default void prepareState() throws IOException {}
 
