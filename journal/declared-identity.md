@@ -31,4 +31,4 @@ Each earlier fix had added an inference: a founding delay, a list of past voters
 
 - With one site, former members that reach no current one form a second group: `bugs/former-members-on-disk-copies.md`.
 - From the code: such a group keeps its data only if it is running when it meets a current node. If it has stopped before, its nodes delete their replicas.
-- From the code: a partition that moves between active nodes removes no ID. Copies of all metadata voters from during such a move are stopped only by removal notices.
+- A partition that moves between active nodes removes no ID. `bugs/copies-from-during-a-move.md` covers copies from during such a move.

@@ -2,6 +2,9 @@ package dev.anabranch.cluster.consensus;
 
 import dev.anabranch.cluster.consensus.raft.ElectionScope;
 import dev.anabranch.cluster.transport.NodeId;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Keeps the replicas of two foundings of a site apart. A restore starts every group again at term
@@ -11,11 +14,14 @@ import dev.anabranch.cluster.transport.NodeId;
  * until its own site has confirmed its ID, in case the global group was founded again too.
  */
 public final class FoundingFilter {
+  private static final Optional<List<NodeId>> NO_NODES = Optional.of(List.of());
+
   private final String localSite;
   private volatile long foundingId;
   private volatile boolean isNodeRemoved;
   private volatile boolean isConfirmed = true;
   private volatile ElectionScope globalScope = ElectionScope.DEFAULT;
+  private volatile Function<GroupId, Optional<List<NodeId>>> placements = _ -> NO_NODES;
 
   FoundingFilter(String localSite) {
     this.localSite = localSite;
@@ -38,6 +44,17 @@ public final class FoundingFilter {
   /** Says which voters of the global group belong to an earlier founding of their site. */
   public void setGlobalScope(ElectionScope scope) {
     globalScope = scope;
+  }
+
+  /**
+   * Says to which nodes each partition can have moved. The result is empty while that is unknown.
+   */
+  public void setPlacements(Function<GroupId, Optional<List<NodeId>>> source) {
+    placements = source;
+  }
+
+  Optional<List<NodeId>> findPlacedNodes(GroupId group) {
+    return group.kind() == GroupKind.PARTITION ? placements.apply(group) : NO_NODES;
   }
 
   ElectionScope getGlobalScope() {

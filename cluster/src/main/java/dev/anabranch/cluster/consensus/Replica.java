@@ -84,7 +84,8 @@ final class Replica {
             host.runtime().getRandom(),
             host.options().trustsDisks(),
             this::allowsExclusion,
-            this::isDiskSuspect);
+            this::isDiskSuspect,
+            () -> host.foundingFilter().findPlacedNodes(group));
     replicatedLog = new RaftReplica(context);
     sessions = new SessionController(this, replicatedLog, log, replicaLoop.getListener());
     // Without a status, a node whose loop has yet to run would seem to have no recovering replica.

@@ -24,6 +24,7 @@ import dev.anabranch.protocol.membership.SiteState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -127,6 +128,7 @@ final class MemberAgent {
           .setConfirmed(storedState.getFoundingId() == 0 || storedState.getMembersCount() == 1);
       formed = true;
     }
+    replicaHost.getFoundingFilter().setPlacements(this::findPossibleMembers);
     this.formation =
         new SiteFormation(
             loop,
@@ -390,7 +392,6 @@ final class MemberAgent {
     }
     replicaHost.getFoundingFilter().setConfirmed(true);
     hasHadLease = hasHadLease || hasLease.getAsBoolean();
-    hasReachedController = true;
     hasHadAllPartitions |= response.getHasAllPartitions();
     if (!router.isLeader(GroupId.SITE_METADATA)) {
       lastRemoteResponseNanos = clock.getMonotonicNanos();
@@ -398,6 +399,7 @@ final class MemberAgent {
     if (response.hasState()) {
       adoptState(response.getState());
     }
+    hasReachedController = true;
     view.updateFromHeartbeat(response);
     if (!ready) {
       peerCallsPerSecond = response.getPeerCallsPerSecond();
@@ -435,6 +437,15 @@ final class MemberAgent {
     view.updateState(state);
     identity.adoptState(state);
     stateFile.writeState(state);
+  }
+
+  /**
+   * The stored state can lack a placement that the metadata group has. Any thread can call this.
+   */
+  private Optional<List<NodeId>> findPossibleMembers(GroupId partition) {
+    return hasReachedController
+        ? Optional.of(SiteStates.listPossibleMembers(view.getState(), localNode.site(), partition))
+        : Optional.empty();
   }
 
   private List<NodeId> getPlacedNodes(GroupId group) {

@@ -5,11 +5,17 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.GroupReport;
 import dev.anabranch.protocol.membership.NodeName;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A group as its leader reports it. Any local replica can report the global group. */
 record ReportedGroup(GroupId group, NodeId reporter, GroupReport report) {
   boolean hasMember(NodeId node) {
     return hasVoter(node) || report.getLearnersList().contains(WireNames.encodeNode(node));
+  }
+
+  Stream<String> streamMemberNames() {
+    return Stream.concat(report.getVotersList().stream(), report.getLearnersList().stream())
+        .map(NodeName::getName);
   }
 
   boolean hasVoter(NodeId node) {

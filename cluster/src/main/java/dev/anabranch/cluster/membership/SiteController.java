@@ -3,6 +3,7 @@ package dev.anabranch.cluster.membership;
 import com.google.protobuf.Empty;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
@@ -283,6 +284,7 @@ final class SiteController implements GroupLeader {
       stagedState.getMembersList().forEach(this::updateMemberState);
       stagedState.getMembersList().forEach(this::updateGeneration);
       updateSlowNodes();
+      updateLeavingNodes();
     } else if (view.getSiteGroups().stream().allMatch(group -> tracker.findReport(group) != null)) {
       LOG.info("Site {} is founded", site);
       stageState(
@@ -329,6 +331,25 @@ final class SiteController implements GroupLeader {
   private void confirmLeadership() {
     long expiryNanos = clock.getMonotonicNanos() + CONFIRMATION_LIFETIME.toNanos();
     Futures.runOnSuccess(session.confirmLeadership(), () -> confirmationExpiryNanos = expiryNanos);
+  }
+
+  /**
+   * A partition without a leader keeps its list, because those nodes can have its only replicas.
+   */
+  private void updateLeavingNodes() {
+    SiteState.Builder state = stagedState.toBuilder();
+    for (ReportedGroup reported : tracker.getReports()) {
+      if (reported.group().kind() == GroupKind.PARTITION) {
+        int index = reported.group().index();
+        state.setPartitions(
+            index,
+            SiteStates.replaceLeavingNodes(
+                state.getPartitions(index), reported.streamMemberNames()));
+      }
+    }
+    if (!state.getPartitionsList().equals(stagedState.getPartitionsList())) {
+      stageState(state.build());
+    }
   }
 
   private void updateSlowNodes() {

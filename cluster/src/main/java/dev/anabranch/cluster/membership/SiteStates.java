@@ -55,13 +55,34 @@ final class SiteStates {
     List<String> voters =
         PlacementPlanner.planMetadataVoters(
             members, state.getMetadata().getNodesList(), voterCount);
-    return state.toBuilder()
-        .setMetadata(Placement.newBuilder().addAllNodes(voters))
-        .clearPartitions()
-        .addAllPartitions(
-            PlacementPlanner.planPartitions(
-                members, state.getPartitionsList(), state.getReplicaCount()))
-        .build();
+    SiteState.Builder planned =
+        state.toBuilder().setMetadata(Placement.newBuilder().addAllNodes(voters));
+    List<Placement> placements =
+        PlacementPlanner.planPartitions(
+            members, state.getPartitionsList(), state.getReplicaCount());
+    for (int index = 0; index < placements.size(); index++) {
+      planned.setPartitions(
+          index,
+          replaceLeavingNodes(placements.get(index), streamNodes(state.getPartitions(index))));
+    }
+    return planned.build();
+  }
+
+  /** Returns {@code placement} with those {@code memberNames} as leaving that it does not place. */
+  static Placement replaceLeavingNodes(Placement placement, Stream<String> memberNames) {
+    List<String> names =
+        memberNames.filter(name -> !placement.getNodesList().contains(name)).sorted().toList();
+    return placement.toBuilder().clearLeavingNodes().addAllLeavingNodes(names).build();
+  }
+
+  /** Returns the placed and the leaving nodes of {@code partition}. */
+  static List<NodeId> listPossibleMembers(SiteState state, String site, GroupId partition) {
+    return createNodeIds(site, streamNodes(state.getPartitions(partition.index())).toList());
+  }
+
+  private static Stream<String> streamNodes(Placement placement) {
+    return Stream.concat(
+        placement.getNodesList().stream(), placement.getLeavingNodesList().stream());
   }
 
   /** Returns the nodes of {@code site} that should vote in {@code group}. */

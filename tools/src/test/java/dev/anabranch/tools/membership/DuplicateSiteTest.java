@@ -81,7 +81,8 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     if (hasEmptyDisks) {
       verifyFoundersAwaitSite();
     } else {
-      verifyFoundersServeNothing();
+      // A partition of the copies waits for the current node, so its voters are not ready.
+      verifyFoundersGetNoLease();
     }
     currentClient.signalWorkflow("shipment", "released");
     cut.heal();
@@ -89,6 +90,19 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     var description = createClient(currentNode, Scenario.NAMESPACE).describeNamespace();
     assertThat(description.getLease().getRemainingMillis()).isPositive();
     assertThat(currentClient.listRuns()).hasSize(1);
+  }
+
+  @Test
+  void formerNodesThatKnowNoCurrentNodeServeNothingWhileTheSiteIsIsolated() {
+    createLocalNamespace();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    replaceFounders();
+    isolateCurrentNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    startFounders(images);
+
+    verifyFoundersServeNothing();
   }
 
   /** The current nodes seek their metadata leader at the dead members too. */

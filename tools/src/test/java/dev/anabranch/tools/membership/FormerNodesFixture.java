@@ -2,6 +2,7 @@ package dev.anabranch.tools.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -162,8 +163,16 @@ abstract class FormerNodesFixture {
   }
 
   void verifyFoundersServeNothing() {
-    verifyStartsFail();
+    verifyFoundersGetNoLease();
     assertThat(founders).allMatch(SimulatedNode::isReady);
+  }
+
+  void verifyFoundersGetNoLease() {
+    verifyStartsFail();
+    assertThat(founders.getFirst().findNode().getReplicaHost().getStatuses())
+        .filteredOn(status -> status.leader() != null)
+        .extracting(status -> status.group().kind())
+        .contains(GroupKind.SITE_METADATA, GroupKind.PARTITION);
     var duplicate = createClient(founders.getFirst(), Scenario.NAMESPACE).describeNamespace();
     assertThat(duplicate.getLease().getRemainingMillis()).isZero();
   }

@@ -4,10 +4,14 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.VoteResponse;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica that was created empty does not know whether the group has left the candidate's
  * members long ago. The third way therefore needs enough other voters that one of them would have
  * stored that change. A replica on an old copy does not know either, so it first waits for {@link
- * RemovalNotices}.
+ * RemovalNotices}. The senders of those can be down, so a pre-election in the third way also needs
+ * every node on which the site has placed the group.
  *
  * <p>In the global group, {@link ElectionScope} adds a way: all voters grant it except those of
  * rebuilt sites, whose disks are gone, and those of retired sites. A retired site can have returned
@@ -52,9 +57,13 @@ final class Ballot {
   private final boolean allowsExclusion;
   private final List<NodeId> includedVoters;
   private final Map<NodeId, VoteResponse> votes = new TreeMap<>();
+  private final Supplier<Optional<List<NodeId>>> placedNodes;
+
+  /** The nodes that have shown that they do not vote with a later log. */
+  private final Set<NodeId> comparedNodes = new HashSet<>();
 
   /** Starts with the candidate's own vote. */
-  Ballot(RaftState state) {
+  Ballot(RaftState state, boolean isPreElection) {
     RaftContext context = state.getContext();
     candidate = context.localNode();
     id = context.random().nextLong();
@@ -65,6 +74,8 @@ final class Ballot {
     knownScope = isFounding ? ElectionScope.DEFAULT : state.getElectionScope();
     allowsExclusion = context.allowsExclusion().getAsBoolean();
     includedVoters = members.getIncludedVoters();
+    placedNodes =
+        isPreElection && !isFounding ? context.placedNodes() : () -> Optional.of(List.of());
     addVote(candidate, state.createVote().build());
   }
 
@@ -76,7 +87,13 @@ final class Ballot {
     return term;
   }
 
+  /** The log of a learner can be longer than every voter's, so its refusal must stop nothing. */
+  void addNonVoter(NodeId node) {
+    comparedNodes.add(node);
+  }
+
   void addVote(NodeId voter, VoteResponse vote) {
+    comparedNodes.add(voter);
     if (members.voters().contains(voter)) {
       votes.put(voter, vote);
     }
@@ -144,7 +161,8 @@ final class Ballot {
     }
     boolean spansSites = includedVoters.stream().map(NodeId::site).distinct().count() > 1;
     return isComparedWith(includedVoters, spansSites ? this::knowsMembers : Ballot::isProven)
-        || isComparedWith(members.voters(), this::knowsMembers)
+        || (isComparedWith(members.voters(), this::knowsMembers)
+            && placedNodes.get().filter(comparedNodes::containsAll).isPresent())
         || coversEverySite();
   }
 

@@ -54,7 +54,7 @@ final class ElectionWaitTracker {
       return Optional.empty();
     }
     List<NodeId> silentVoters =
-        voters.stream()
+        state.listPossibleVoters().stream()
             .filter(voter -> !voter.equals(context.localNode()))
             .filter(voter -> leaderlessTicks - contactTicks.getOrDefault(voter, 0L) >= WAIT_TICKS)
             .toList();

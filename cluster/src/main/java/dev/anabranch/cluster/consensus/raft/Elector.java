@@ -6,6 +6,7 @@ import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.VoteRequest;
 import dev.anabranch.protocol.consensus.VoteResponse;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,8 @@ final class Elector {
     } else if (ballot == election) {
       int retryTicks = context.random().nextInt(1, MAX_RETRY_TICKS + 1);
       remainingTicks = Math.min(remainingTicks, retryTicks);
+    } else if (response.getNonVoter()) {
+      ballot.addNonVoter(voter);
     }
   }
 
@@ -165,7 +168,7 @@ final class Elector {
     }
     if (remainingTicks <= 0 && canCampaign()) {
       resetTimeout();
-      preElection = new Ballot(state);
+      preElection = new Ballot(state, /* isPreElection= */ true);
       requestVotes(preElection, VoteRequest.newBuilder().setPreVote(true));
     }
     if (preElection != null && preElection.isWon()) {
@@ -263,12 +266,14 @@ final class Elector {
     state.setLeader(null);
     resetTimeout();
     preElection = null;
-    election = new Ballot(state);
+    election = new Ballot(state, /* isPreElection= */ false);
     requestVotes(election, VoteRequest.newBuilder().setTransfer(isTransfer));
   }
 
   private void requestVotes(Ballot ballot, VoteRequest.Builder request) {
-    for (NodeId voter : storage.getMembers().voters()) {
+    List<NodeId> voters =
+        request.getPreVote() ? state.listPossibleVoters() : storage.getMembers().voters();
+    for (NodeId voter : voters) {
       if (!voter.equals(context.localNode())) {
         requestVote(voter, ballot, request);
       }

@@ -3,8 +3,11 @@ package dev.anabranch.cluster.consensus.raft;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.RaftMessage;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,6 +17,7 @@ import java.util.random.RandomGenerator;
  * @param trustsDisks whether witnesses can end a recovery without proof
  * @param allowsExclusion whether leaders apply {@link VoterExclusion}
  * @param isDiskSuspect whether the disk is empty, damaged or known to be a copy
+ * @param placedNodes the nodes to which the group can have moved, once the site has named them
  */
 public record RaftContext(
     NodeId localNode,
@@ -24,4 +28,5 @@ public record RaftContext(
     RandomGenerator random,
     boolean trustsDisks,
     BooleanSupplier allowsExclusion,
-    BooleanSupplier isDiskSuspect) {}
+    BooleanSupplier isDiskSuspect,
+    Supplier<Optional<List<NodeId>>> placedNodes) {}

@@ -4,6 +4,8 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.VoteResponse;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The volatile state that a replica's roles share. */
@@ -116,10 +118,19 @@ final class RaftState {
         .setRecoveryNonce(recoveryNonce)
         .setAttested(isAttested)
         .setHasAdmissionFloor(isVoteSafe && !isAttested)
+        .setNonVoter(!storage.getMembers().voters().contains(context.localNode()))
         .setCreatedEmpty(storage.isCreatedEmpty())
         .setAwaitsRemovalNotice(!isVoteSafe && uptimeTicks < RemovalNotices.WAIT_TICKS)
         .setDiskSuspect(!isVoteSafe && context.isDiskSuspect().getAsBoolean())
         .setEstablished(storage.wasAdmitted() && uptimeTicks >= ESTABLISHED_TICKS);
+  }
+
+  /** Returns the voters, and the nodes that can have become voters if the disks are old copies. */
+  List<NodeId> listPossibleVoters() {
+    List<NodeId> placedNodes = context.placedNodes().get().orElse(List.of());
+    return Stream.concat(storage.getMembers().voters().stream(), placedNodes.stream())
+        .distinct()
+        .toList();
   }
 
   EntryId getLastEntry() {

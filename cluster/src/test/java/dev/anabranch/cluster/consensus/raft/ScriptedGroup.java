@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -73,7 +74,8 @@ final class ScriptedGroup implements NodeClock {
                 random,
                 false,
                 () -> true,
-                () -> false));
+                () -> false,
+                () -> Optional.of(List.of())));
   }
 
   long proposeEntry(int index) {
