@@ -21,8 +21,10 @@
     <module>cluster</module>
     <module>server</module>
     <module>examples</module>
-    <module>tools</module>
+    <module>testkit</module>
+    <module>simulator</module>
     <module>cli</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -108,7 +110,12 @@
       </dependency>
       <dependency>
         <groupId>dev.anabranch</groupId>
-        <artifactId>anabranch-tools</artifactId>
+        <artifactId>anabranch-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.anabranch</groupId>
+        <artifactId>anabranch-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

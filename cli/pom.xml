@@ -13,13 +13,13 @@
 
   <properties>
     <!-- The jars in lib/tools, which are not on the class path of a server. -->
-    <tool.artifacts>anabranch-tools,anabranch-examples,temporal-sdk,nexus-sdk,bcpkix-jdk18on,bcprov-jdk18on,bcutil-jdk18on</tool.artifacts>
+    <tool.artifacts>anabranch-testkit,anabranch-simulator,anabranch-examples,temporal-sdk,nexus-sdk,bcpkix-jdk18on,bcprov-jdk18on,bcutil-jdk18on</tool.artifacts>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.anabranch</groupId>
-      <artifactId>anabranch-tools</artifactId>
+      <artifactId>anabranch-simulator</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

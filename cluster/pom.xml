@@ -64,11 +64,11 @@
           <execution>
             <id>default-testCompile</id>
             <configuration>
-              <!-- The tests use the simulator's clock, disk and network. The tools module depends
+              <!-- The tests use the simulator's clock, disk and network. That module depends
                    on this one, so a dependency on it would be a cycle. -->
               <compileSourceRoots>
                 <root>${project.build.testSourceDirectory}</root>
-                <root>${maven.multiModuleProjectDirectory}/tools/src/main/java/dev/anabranch/tools/simulation/environment</root>
+                <root>${maven.multiModuleProjectDirectory}/simulator/src/main/java/dev/anabranch/simulator/environment</root>
               </compileSourceRoots>
             </configuration>
           </execution>

@@ -3,10 +3,10 @@ package dev.anabranch.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
-import dev.anabranch.tools.simulation.Coverage;
-import dev.anabranch.tools.simulation.RandomSimulation;
-import dev.anabranch.tools.simulation.SeedResult;
-import dev.anabranch.tools.simulation.SeedRunner;
+import dev.anabranch.simulator.Coverage;
+import dev.anabranch.simulator.RandomSimulation;
+import dev.anabranch.simulator.SeedResult;
+import dev.anabranch.simulator.SeedRunner;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -37,7 +37,7 @@ class ArchitectureTest {
               ".*\\.cluster\\.runtime\\.(System|Threaded).*",
               ".*\\.cluster\\.storage\\.(Rocks|File|CompactionPacer).*",
               ".*\\.cluster\\.transport\\.tcp\\..*",
-              ".*\\.server\\.(config|http|security|warmup|frontend\\.grpc)\\..*",
+              ".*\\.server\\.(config|api\\.(grpc|http|security)|node\\.warmup)\\..*",
               ".*\\.server\\.node\\.(Server|\\w*WarmUp).*"));
 
   private static final Pattern NONDETERMINISTIC_MEMBERS =
@@ -71,7 +71,7 @@ class ArchitectureTest {
         .layer("examples")
         .definedBy("dev.anabranch.examples..")
         .layer("tools")
-        .definedBy("dev.anabranch.tools..")
+        .definedBy("dev.anabranch.testkit..", "dev.anabranch.simulator..")
         .whereLayer("engine")
         .mayNotAccessAnyLayer()
         .whereLayer("cluster")
@@ -96,9 +96,9 @@ class ArchitectureTest {
         .haveSimpleNameEndingWith("Handlers")
         .or()
         .resideInAnyPackage(
-            "dev.anabranch.server.update..",
-            "dev.anabranch.server.control..",
-            "dev.anabranch.server.standalone..")
+            "dev.anabranch.server.api.update..",
+            "dev.anabranch.server.api.control..",
+            "dev.anabranch.server.api.standalone..")
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(LagWindows.class, Confirmations.class)
@@ -149,7 +149,7 @@ class ArchitectureTest {
   void checkerUsesNoServerCode() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.anabranch.tools.check..", "dev.anabranch.tools.client..")
+        .resideInAnyPackage("dev.anabranch.testkit.check..", "dev.anabranch.testkit.client..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(

@@ -3,10 +3,10 @@ package dev.anabranch.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.tools.client.SiteClient;
-import dev.anabranch.tools.cluster.HealthProbe;
-import dev.anabranch.tools.cluster.Polling;
-import dev.anabranch.tools.cluster.Ports;
+import dev.anabranch.testkit.client.SiteClient;
+import dev.anabranch.testkit.cluster.HealthProbe;
+import dev.anabranch.testkit.cluster.Polling;
+import dev.anabranch.testkit.cluster.Ports;
 import io.temporal.client.WorkflowOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +47,8 @@ class ServerClassPathIT {
           .doesNotContain(":");
       assertThat(Path.of("target/lib"))
           .isDirectoryContaining("glob:**/anabranch-server-*")
-          .isDirectoryNotContaining("glob:**/{anabranch-tools,anabranch-examples,temporal-sdk}-*");
+          .isDirectoryNotContaining(
+              "glob:**/{anabranch-testkit,anabranch-simulator,anabranch-examples,temporal-sdk}-*");
       if (OS.LINUX.isCurrentOs()) {
         assertThat(Files.readString(Path.of("/proc/" + process.pid() + "/environ"), ISO_8859_1))
             .contains("MALLOC_ARENA_MAX=");

@@ -7,7 +7,7 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
-import dev.anabranch.tools.client.ReportPages;
+import dev.anabranch.testkit.client.ReportPages;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

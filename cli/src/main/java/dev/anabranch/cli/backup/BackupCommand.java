@@ -5,7 +5,7 @@ import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.cluster.storage.FileDisk;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.SnapshotInfo;
-import dev.anabranch.server.backup.BackupFiles;
+import dev.anabranch.server.api.backup.BackupFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import dev.anabranch.protocol.backup.HoldBackupRequest;
 import dev.anabranch.protocol.backup.OpenBackupRequest;
 import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
-import dev.anabranch.server.backup.BackupFiles;
+import dev.anabranch.server.api.backup.BackupFiles;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;

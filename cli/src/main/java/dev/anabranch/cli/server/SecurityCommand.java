@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import dev.anabranch.cli.OutputOptions;
+import dev.anabranch.server.api.security.Authenticator;
 import dev.anabranch.server.config.ConfigFile;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.config.SecurityConfig;
-import dev.anabranch.server.security.Authenticator;
-import dev.anabranch.tools.certificate.TestAuthority;
+import dev.anabranch.testkit.certificate.TestAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

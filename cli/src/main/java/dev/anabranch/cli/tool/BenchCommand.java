@@ -1,16 +1,16 @@
 package dev.anabranch.cli.tool;
 
 import dev.anabranch.cli.OutputOptions;
-import dev.anabranch.tools.bench.BenchOptions;
-import dev.anabranch.tools.bench.BenchReport;
-import dev.anabranch.tools.bench.Benchmark;
-import dev.anabranch.tools.bench.ConfinedCluster;
-import dev.anabranch.tools.bench.LatencyChart;
-import dev.anabranch.tools.bench.RateSearch;
-import dev.anabranch.tools.bench.WorkloadKind;
-import dev.anabranch.tools.client.SiteClient;
-import dev.anabranch.tools.cluster.ClusterStatus;
-import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.testkit.bench.BenchOptions;
+import dev.anabranch.testkit.bench.BenchReport;
+import dev.anabranch.testkit.bench.Benchmark;
+import dev.anabranch.testkit.bench.ConfinedCluster;
+import dev.anabranch.testkit.bench.LatencyChart;
+import dev.anabranch.testkit.bench.RateSearch;
+import dev.anabranch.testkit.bench.WorkloadKind;
+import dev.anabranch.testkit.client.SiteClient;
+import dev.anabranch.testkit.cluster.ClusterStatus;
+import dev.anabranch.testkit.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package dev.anabranch.cli.tool;
 
 import dev.anabranch.cli.TextTable;
-import dev.anabranch.tools.bench.BenchReport;
-import dev.anabranch.tools.client.LatencySummary;
+import dev.anabranch.testkit.bench.BenchReport;
+import dev.anabranch.testkit.client.LatencySummary;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.Map;

@@ -2,10 +2,10 @@ package dev.anabranch.cli.tool;
 
 import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.cli.TextTable;
-import dev.anabranch.tools.cluster.ClusterStatus;
-import dev.anabranch.tools.cluster.LocalCluster;
-import dev.anabranch.tools.cluster.Slowdown;
-import dev.anabranch.tools.link.LinkFault;
+import dev.anabranch.testkit.cluster.ClusterStatus;
+import dev.anabranch.testkit.cluster.LocalCluster;
+import dev.anabranch.testkit.cluster.Slowdown;
+import dev.anabranch.testkit.link.LinkFault;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.anabranch.cli.tool;
 
-import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.testkit.cluster.ClusterOptions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,10 +2,10 @@ package dev.anabranch.cli.tool;
 
 import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.cli.TextTable;
-import dev.anabranch.tools.bench.operations.Operation;
-import dev.anabranch.tools.bench.operations.OperationBenchmark;
-import dev.anabranch.tools.bench.operations.OperationTiming;
-import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.testkit.bench.operations.Operation;
+import dev.anabranch.testkit.bench.operations.OperationBenchmark;
+import dev.anabranch.testkit.bench.operations.OperationTiming;
+import dev.anabranch.testkit.cluster.LocalCluster;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -10,7 +10,7 @@ import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
-import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.simulator.client.TextPayloads;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

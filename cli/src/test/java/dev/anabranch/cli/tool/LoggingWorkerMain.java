@@ -4,8 +4,8 @@ import com.google.common.reflect.Reflection;
 import dev.anabranch.examples.shipment.InMemoryPartners;
 import dev.anabranch.examples.shipment.ShipmentActivities;
 import dev.anabranch.examples.shipment.ShipmentMain;
-import dev.anabranch.tools.client.SiteClient;
-import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.testkit.client.SiteClient;
+import dev.anabranch.testkit.cluster.LocalCluster;
 import java.util.concurrent.CountDownLatch;
 
 /** A shipment worker process that prints each step. Arguments: an address, a step that blocks. */

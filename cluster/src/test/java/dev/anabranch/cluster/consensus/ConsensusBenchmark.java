@@ -1,8 +1,8 @@
 package dev.anabranch.cluster.consensus;
 
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.environment.SimulationFailure;
-import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import dev.anabranch.simulator.environment.SimulationFailure;
+import dev.anabranch.simulator.environment.VirtualMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.environment.Scheduler;
+import dev.anabranch.simulator.environment.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

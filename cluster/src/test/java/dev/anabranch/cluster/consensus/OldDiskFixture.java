@@ -4,9 +4,9 @@ import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.environment.Route;
-import dev.anabranch.tools.simulation.environment.VirtualDisk;
-import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import dev.anabranch.simulator.environment.Route;
+import dev.anabranch.simulator.environment.VirtualDisk;
+import dev.anabranch.simulator.environment.VirtualMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

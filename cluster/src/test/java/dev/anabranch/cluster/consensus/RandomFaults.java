@@ -2,10 +2,10 @@ package dev.anabranch.cluster.consensus;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.tools.simulation.environment.Route;
-import dev.anabranch.tools.simulation.environment.VirtualDisk;
-import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import dev.anabranch.simulator.environment.NetworkFault;
+import dev.anabranch.simulator.environment.Route;
+import dev.anabranch.simulator.environment.VirtualDisk;
+import dev.anabranch.simulator.environment.VirtualMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

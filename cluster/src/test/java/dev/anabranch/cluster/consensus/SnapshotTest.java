@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.StateChunk;
-import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.simulator.environment.Route;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.anabranch.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.environment.VirtualDisk;
-import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import dev.anabranch.simulator.environment.VirtualDisk;
+import dev.anabranch.simulator.environment.VirtualMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

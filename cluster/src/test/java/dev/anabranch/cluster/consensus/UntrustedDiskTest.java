@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.consensus.raft.ElectionWait;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.environment.VirtualDisk;
-import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import dev.anabranch.simulator.environment.VirtualDisk;
+import dev.anabranch.simulator.environment.VirtualMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

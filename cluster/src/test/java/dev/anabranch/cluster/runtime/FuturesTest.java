@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.tools.simulation.environment.Scheduler;
+import dev.anabranch.simulator.environment.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
-import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import dev.anabranch.simulator.environment.VirtualEnvironment;
+import dev.anabranch.simulator.environment.VirtualMachine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

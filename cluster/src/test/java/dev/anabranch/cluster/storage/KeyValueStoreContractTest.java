@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
-import dev.anabranch.tools.simulation.environment.VirtualProcess;
+import dev.anabranch.simulator.environment.VirtualEnvironment;
+import dev.anabranch.simulator.environment.VirtualProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import dev.anabranch.protocol.namespace.ActivityTypeList;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
-import dev.anabranch.server.attribute.SearchAttributeTypes;
+import dev.anabranch.server.namespace.attribute.SearchAttributeTypes;
 import io.temporal.api.enums.v1.IndexedValueType;
 import java.util.List;
 

@@ -8,7 +8,7 @@ import dev.anabranch.protocol.membership.SiteStatus;
 import dev.anabranch.protocol.node.InitSiteResponse;
 import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
-import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.api.frontend.ApiDispatcher;
 import io.grpc.MethodDescriptor;
 import java.util.concurrent.CompletableFuture;
 

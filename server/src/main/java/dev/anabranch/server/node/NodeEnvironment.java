@@ -5,7 +5,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.transport.PeerNetwork;
-import dev.anabranch.server.partition.PartitionOptions;
+import dev.anabranch.server.partition.context.PartitionOptions;
 
 /**
  * What a {@link Node} runs on, and the buffer sizes that suit it: real in a server process, virtual

@@ -1,7 +1,7 @@
 package dev.anabranch.server.node;
 
 import dev.anabranch.cluster.runtime.EventLoop;
-import dev.anabranch.server.frontend.ClientListener;
+import dev.anabranch.server.api.frontend.ClientListener;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 

@@ -2,7 +2,7 @@ package dev.anabranch.server.node;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.anabranch.server.warmup.SyntheticLoad;
+import dev.anabranch.server.node.warmup.SyntheticLoad;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

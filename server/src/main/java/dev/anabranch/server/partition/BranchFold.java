@@ -8,7 +8,7 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

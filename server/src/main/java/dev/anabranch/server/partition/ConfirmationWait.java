@@ -7,7 +7,7 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

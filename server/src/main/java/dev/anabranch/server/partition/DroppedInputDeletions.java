@@ -8,8 +8,8 @@ import dev.anabranch.protocol.reconciliation.ReportGap;
 import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.store.PartitionTable;
-import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.WorkflowRows;
 import java.time.Duration;
 import java.util.Optional;
 

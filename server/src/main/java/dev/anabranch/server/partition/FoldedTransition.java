@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.history.SerializedTransition;
 import java.util.List;
 
 /**

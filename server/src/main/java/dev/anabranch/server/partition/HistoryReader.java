@@ -16,9 +16,15 @@ import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.store.Failures;
-import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.server.partition.context.ReadLimiter;
+import dev.anabranch.server.partition.entry.WorkflowSnapshot;
+import dev.anabranch.server.partition.history.EncodedEvents;
+import dev.anabranch.server.partition.history.HistoryPage;
+import dev.anabranch.server.partition.history.HistoryScan;
+import dev.anabranch.server.partition.history.HistoryTokens;
+import dev.anabranch.server.partition.store.Failures;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
@@ -40,7 +46,6 @@ import java.util.function.Supplier;
  * branch, and reading continues. Otherwise the next page fails, so a reader never gets a mix.
  */
 public final class HistoryReader {
-  static final int MAX_PAGE_SIZE = 1024;
   // With one event of the maximum size, a page stays below gRPC's limit of 4 MB.
   private static final int MAX_PAGE_BYTES = 2 << 20;
   private static final int UNPACED_EVENT_COUNT = 1024;
@@ -92,7 +97,7 @@ public final class HistoryReader {
     if (firstEventId > run.getPreviousStartedEventId() && run.hasPreviousCompletionTransitionId()) {
       token.setPositionId(run.getPreviousCompletionTransitionId());
     }
-    return readForward(snapshot, run, token.build(), MAX_PAGE_SIZE, false);
+    return readForward(snapshot, run, token.build(), HistoryPage.MAX_PAGE_SIZE, false);
   }
 
   /** Like the other overload, without a listener. */
@@ -154,7 +159,7 @@ public final class HistoryReader {
 
   /**
    * Reads all events of a run, or of the current one if {@code runId} is empty, for a reset.
-   * Markers lack their attributes; see {@link InheritedEvents}.
+   * Markers lack their attributes; see {@code InheritedEvents}.
    */
   public CompletableFuture<RunHistory> readRunEvents(WorkflowKey key, String runId) {
     return readRunEvents(key, runId, (_, _) -> true);
@@ -366,7 +371,9 @@ public final class HistoryReader {
   }
 
   private static int getPageSize(int requestedSize) {
-    return requestedSize <= 0 ? MAX_PAGE_SIZE : Math.min(requestedSize, MAX_PAGE_SIZE);
+    return requestedSize <= 0
+        ? HistoryPage.MAX_PAGE_SIZE
+        : Math.min(requestedSize, HistoryPage.MAX_PAGE_SIZE);
   }
 
   /** One forward request. It stays with the run that was current when it first saw the workflow. */

@@ -6,6 +6,7 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.entry.WorkflowEntry;
 import java.util.List;
 import java.util.Map;
 

@@ -12,7 +12,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.server.partition.store.WorkflowRows;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;

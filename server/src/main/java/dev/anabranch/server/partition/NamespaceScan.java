@@ -2,8 +2,8 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.server.store.PartitionTable;
-import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.function.BiConsumer;
 
 /** Visits one namespace's rows of a table whose keys start with a workflow key. Blocking. */

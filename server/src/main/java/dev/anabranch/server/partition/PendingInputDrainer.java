@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import java.util.concurrent.CompletableFuture;
 
 /** Re-injects the pending inputs of a workflow whose started task would close its chain. */

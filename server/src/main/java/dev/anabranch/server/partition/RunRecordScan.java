@@ -2,8 +2,8 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.partition.RunRecord;
-import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

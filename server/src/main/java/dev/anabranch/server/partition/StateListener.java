@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.server.partition.context.StateChange;
 
 /** Maintains an index of workflow states, at active and standby sites alike. */
 @FunctionalInterface

@@ -6,9 +6,20 @@ import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.store.Failures;
-import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.server.partition.cache.HeadWriter;
+import dev.anabranch.server.partition.cache.UnsealedSlots;
+import dev.anabranch.server.partition.cache.WorkflowCache;
+import dev.anabranch.server.partition.context.PartitionContext;
+import dev.anabranch.server.partition.context.ReadLimiter;
+import dev.anabranch.server.partition.context.StepMetrics;
+import dev.anabranch.server.partition.entry.WorkflowSnapshot;
+import dev.anabranch.server.partition.pacing.BackgroundLoads;
+import dev.anabranch.server.partition.pacing.BackgroundPacer;
+import dev.anabranch.server.partition.pacing.LoadQueue;
+import dev.anabranch.server.partition.store.Failures;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import dev.anabranch.server.partition.timer.TimerIndex;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +106,7 @@ public final class WorkflowStore implements Partition {
 
   /** Runs {@code operation}, which rolls back a long tail, as the only one of the node. */
   public <T> CompletableFuture<T> runLargeSwitch(Supplier<CompletableFuture<T>> operation) {
-    return switchLimiter.runRead(WorkflowWriter.MAX_SALVAGEABLE_BYTES, operation);
+    return switchLimiter.runRead(PartitionContext.MAX_SALVAGEABLE_BYTES, operation);
   }
 
   /** Starts {@code rebuild} once memory is reserved for an entry of {@code byteCount} bytes. */

@@ -16,10 +16,19 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.partition.StateChange.Cause;
-import dev.anabranch.server.partition.StateChange.RunChange;
-import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.server.partition.cache.HeadWriter;
+import dev.anabranch.server.partition.cache.WorkflowCache;
+import dev.anabranch.server.partition.context.PartitionContext;
+import dev.anabranch.server.partition.context.StateChange;
+import dev.anabranch.server.partition.context.StateChange.Cause;
+import dev.anabranch.server.partition.context.StateChange.RunChange;
+import dev.anabranch.server.partition.entry.InputFilter;
+import dev.anabranch.server.partition.entry.WorkflowEntry;
+import dev.anabranch.server.partition.history.RecentEvents;
+import dev.anabranch.server.partition.history.SerializedTransition;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import dev.anabranch.server.partition.timer.TimerIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -34,8 +43,6 @@ import java.util.function.BiConsumer;
  * rebuilds.
  */
 public final class WorkflowWriter {
-  /** A workflow's entry holds the results that it can salvage. One run's history has no more. */
-  public static final int MAX_SALVAGEABLE_BYTES = 50 << 20;
 
   private static final int MIN_HEAD_INTERVAL_BYTES = 32 << 10;
   private static final int HEAD_INTERVAL_IN_STATES = 8;

@@ -3,7 +3,7 @@ package dev.anabranch.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.anabranch.server.warmup.SyntheticLoad;
+import dev.anabranch.server.node.warmup.SyntheticLoad;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,0 @@
-/** The admin service, and Temporal's calls for namespaces, clusters and search attributes. */
-@NullMarked
-package dev.anabranch.server.admin;
-
-import org.jspecify.annotations.NullMarked;

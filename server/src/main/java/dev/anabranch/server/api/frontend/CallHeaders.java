@@ -1,0 +1,40 @@
+package dev.anabranch.server.api.frontend;
+
+/**
+ * The request metadata that the server reads.
+ *
+ * @param clientName the {@code client-name} header, which names the SDK; empty if absent
+ * @param allowsRedirection false if {@code xdc-redirection} forbids relaying to another site
+ * @param authorization the {@code authorization} header; empty if absent
+ * @param followsNextRunId whether {@code supported-features} says that the client follows the next
+ *     run ID of any close event
+ */
+public record CallHeaders(
+    String clientName, boolean allowsRedirection, String authorization, boolean followsNextRunId) {
+  /** The headers of a call from the Java SDK without credentials. */
+  public static final CallHeaders JAVA_SDK = new CallHeaders("temporal-java", true, "", false);
+
+  /**
+   * Returns whether the SDK's client is built on Temporal's Core library, which retries a failed
+   * call only within 10 s of its start.
+   */
+  boolean hasCoreClient() {
+    return switch (clientName) {
+      case "temporal-python", "temporal-dotnet", "temporal-ruby", "temporal-rust" -> true;
+      // Its NativeConnection uses the library, and sends the same name as its Connection.
+      case "temporal-typescript" -> true;
+      default -> false;
+    };
+  }
+
+  public CallHeaders withoutRedirection() {
+    return new CallHeaders(clientName, false, authorization, followsNextRunId);
+  }
+
+  // The generated method would print the credentials.
+  @Override
+  public String toString() {
+    return "CallHeaders[clientName=%s, allowsRedirection=%s]"
+        .formatted(clientName, allowsRedirection);
+  }
+}

@@ -1,0 +1,162 @@
+package dev.anabranch.server.api.frontend;
+
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.leader.matching.IntervalMean;
+import dev.anabranch.server.leader.matching.QueueKey;
+import dev.anabranch.server.leader.matching.TokenBucket;
+import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Refuses new work while the site has a standing queue, so that steps in progress finish first.
+ * With many polls that queue is in the nodes, and task results are slow. With few it is in the task
+ * backlog. See journal/overload.md. Thread-safe.
+ */
+final class OverloadDetector {
+  static final Duration SLOW_RESULT_LATENCY = Duration.ofMillis(50);
+  static final int MIN_RESULT_COUNT = 50;
+
+  /**
+   * The share of refused starts rises from none to all between these delays. A single threshold
+   * makes the backlog oscillate, and workers are idle at its low points.
+   */
+  static final long MIN_REFUSAL_WAIT_MILLIS = 100;
+
+  static final long FULL_REFUSAL_WAIT_MILLIS = 200;
+
+  /** So few starts cause no overload, and a delay then has another cause, such as a restart. */
+  static final int MIN_STARTS_PER_SECOND = 5;
+
+  /** Signals keep the delay above that at which starts are refused, and must not starve them. */
+  static final int SIGNALS_PER_GUARANTEED_START = 10;
+
+  /** A majority, so that a burst or the partitions of one dead node do not stop all new work. */
+  private static final double MAX_SLOW_RESULT_SHARE = 0.5;
+
+  private static final long MAX_SAMPLE_MILLIS = 1_000;
+
+  private final NodeClock clock;
+
+  private final RandomGenerator random;
+  private final ToDoubleFunction<QueueKey> queueWaitMillis;
+  private final ToDoubleFunction<String> namespaceWaitMillis;
+  private final DoubleSupplier writePressure;
+  private final IntervalMean slowResultShare;
+  private final IntervalMean resultLatencyMillis;
+  private final Map<String, NamespaceState> statesByNamespaceId = new ConcurrentHashMap<>();
+
+  /**
+   * The two functions return the mean time that tasks wait for saturated nodes. {@code
+   * writePressure} returns the share of new work that the store needs refused.
+   */
+  OverloadDetector(
+      NodeClock clock,
+      RandomGenerator random,
+      ToDoubleFunction<QueueKey> queueWaitMillis,
+      ToDoubleFunction<String> namespaceWaitMillis,
+      DoubleSupplier writePressure) {
+    this.clock = clock;
+    this.random = random;
+    this.queueWaitMillis = queueWaitMillis;
+    this.namespaceWaitMillis = namespaceWaitMillis;
+    this.writePressure = writePressure;
+    this.slowResultShare = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
+    this.resultLatencyMillis = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
+  }
+
+  void recordResultLatency(long latencyNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    slowResultShare.addSample(latencyNanos > SLOW_RESULT_LATENCY.toNanos() ? 1 : 0, nowNanos);
+    resultLatencyMillis.addSample(
+        Math.min(TimeUnit.NANOSECONDS.toMillis(latencyNanos), MAX_SAMPLE_MILLIS), nowNanos);
+  }
+
+  /** Throws {@code RESOURCE_EXHAUSTED} if a start on {@code queues} is to be refused. */
+  void checkStart(String namespaceId, List<QueueKey> queues) {
+    checkWritePressure();
+    long nowNanos = clock.getMonotonicNanos();
+    double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
+    double delayMillis = Math.max(waitMillis, getResultDelayMillis(nowNanos));
+    if (delayMillis > MIN_REFUSAL_WAIT_MILLIS
+        && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)
+        && !getState(namespaceId).takeGuaranteedStart(nowNanos)) {
+      throw createRefusal("New workflows", delayMillis);
+    }
+  }
+
+  /** Throws {@code RESOURCE_EXHAUSTED} if a signal or an update is to be refused. */
+  void checkSignal(String namespaceId) {
+    checkWritePressure();
+    long nowNanos = clock.getMonotonicNanos();
+    double delayMillis =
+        namespaceWaitMillis.applyAsDouble(namespaceId) + getResultDelayMillis(nowNanos);
+    NamespaceState state = getState(namespaceId);
+
+    if (!state.signalLimit.tryAdmitCall(delayMillis, nowNanos)) {
+      throw createRefusal("Some signals and updates", delayMillis);
+    }
+    state.countSignal();
+  }
+
+  /** A write stall would also block the steps in progress. */
+  private void checkWritePressure() {
+    double pressure = writePressure.getAsDouble();
+    if (pressure > 0 && random.nextDouble() < pressure) {
+      throw Errors.createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+          "%d%% of starts, signals and updates are refused while this node's compactions are behind"
+              .formatted(Math.round(100 * pressure)));
+    }
+  }
+
+  private double getResultDelayMillis(long nowNanos) {
+    double meanMillis = resultLatencyMillis.getMean(nowNanos);
+    return slowResultShare.getMean(nowNanos) > MAX_SLOW_RESULT_SHARE ? meanMillis : 0;
+  }
+
+  private NamespaceState getState(String namespaceId) {
+    return statesByNamespaceId.computeIfAbsent(
+        namespaceId, _ -> new NamespaceState(clock.getMonotonicNanos()));
+  }
+
+  private static ApiException createRefusal(String calls, double delayMillis) {
+    return Errors.createResourceExhausted(
+        ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+        "%s are refused while tasks wait %d ms on average for saturated nodes"
+            .formatted(calls, Math.round(delayMillis)));
+  }
+
+  private static final class NamespaceState {
+    private static final int MAX_SIGNAL_CREDIT = 100 * SIGNALS_PER_GUARANTEED_START;
+
+    private final AdaptiveRateLimit signalLimit;
+    private final TokenBucket guaranteedStarts;
+    private int signalCredit;
+
+    NamespaceState(long nowNanos) {
+      signalLimit = new AdaptiveRateLimit(nowNanos);
+      guaranteedStarts = new TokenBucket(MIN_STARTS_PER_SECOND, nowNanos);
+    }
+
+    synchronized void countSignal() {
+      signalCredit = Math.min(signalCredit + 1, MAX_SIGNAL_CREDIT);
+    }
+
+    synchronized boolean takeGuaranteedStart(long nowNanos) {
+      if (signalCredit < SIGNALS_PER_GUARANTEED_START) {
+        return guaranteedStarts.takeTokens(1, nowNanos) == 1;
+      }
+      signalCredit -= SIGNALS_PER_GUARANTEED_START;
+      return true;
+    }
+  }
+}

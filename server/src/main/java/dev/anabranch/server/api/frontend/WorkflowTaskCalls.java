@@ -1,0 +1,153 @@
+package dev.anabranch.server.api.frontend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.versioning.VersionIds;
+import dev.anabranch.protocol.frontend.QueryToken;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.leader.matching.CacheEvictions;
+import dev.anabranch.server.leader.matching.Matcher;
+import dev.anabranch.server.leader.matching.QueueKey;
+import dev.anabranch.server.leader.matching.StartedTasks;
+import dev.anabranch.server.leader.workflow.QueryTokens;
+import dev.anabranch.server.leader.workflow.WorkflowMethods;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls in which a worker reports on a workflow task or a query task. */
+final class WorkflowTaskCalls {
+  /** Further activities of one workflow task go through the backlog. */
+  private static final int MAX_RESERVED_POLL_COUNT = 8;
+
+  /** The response of a faster call is not parsed. */
+  private static final Duration MAX_UNCHECKED_CALL_DURATION = Duration.ofMillis(250);
+
+  private final WorkflowRouter router;
+  private final Matcher matcher;
+
+  WorkflowTaskCalls(WorkflowRouter router, Matcher matcher) {
+    this.router = router;
+    this.matcher = matcher;
+  }
+
+  void registerHandlers(ApiDispatcher dispatcher) {
+    dispatcher.registerSerialized(
+        WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), this::completeTask);
+    dispatcher.register(WorkflowServiceGrpc.getRespondWorkflowTaskFailedMethod(), this::failTask);
+    dispatcher.register(
+        WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), this::completeQuery);
+  }
+
+  private CompletableFuture<ByteString> completeTask(
+      RespondWorkflowTaskCompletedRequest request, CallContext context) {
+    WorkflowKey key = resolveKey(request.getNamespace(), request.getTaskToken());
+    List<QueueKey> expectedQueues = listActivityQueues(key, request);
+    Duration initialRemainingTime = context.getRemainingTime();
+    return router
+        .callWithoutParsing(
+            WorkflowMethods.COMPLETE_WORKFLOW_TASK,
+            key,
+            QueryResultLimit.limitResults(request),
+            context,
+            expectedQueues)
+        .thenApply(
+            response ->
+                omitExpiredTasks(
+                    key, response, initialRemainingTime.minus(context.getRemainingTime())))
+        .thenApply(
+            response -> {
+              context.setDiscardHandler(
+                  () ->
+                      releaseEagerTasks(
+                          key, WorkflowMethods.COMPLETE_WORKFLOW_TASK.parseResponse(response)));
+              return response;
+            });
+  }
+
+  private CompletableFuture<RespondWorkflowTaskFailedResponse> failTask(
+      RespondWorkflowTaskFailedRequest request, CallContext context) {
+    String token = request.getTaskToken().toStringUtf8();
+    if (CacheEvictions.isEvictionToken(token)) {
+      String namespaceId = router.resolveWorkflow(request.getNamespace(), token).namespaceId();
+      matcher.getEvictions().confirmEviction(namespaceId, token);
+      return completedFuture(RespondWorkflowTaskFailedResponse.getDefaultInstance());
+    }
+    WorkflowKey key = resolveKey(request.getNamespace(), request.getTaskToken());
+    return router.callWorkflow(WorkflowMethods.FAIL_WORKFLOW_TASK, key, request, context);
+  }
+
+  private CompletableFuture<RespondQueryTaskCompletedResponse> completeQuery(
+      RespondQueryTaskCompletedRequest request, CallContext context) {
+    QueryToken token = QueryTokens.parseToken(request.getTaskToken());
+    WorkflowKey key =
+        router.resolveToken(request.getNamespace(), token.getNamespaceId(), token.getWorkflowId());
+    return router.callWorkflow(
+        WorkflowMethods.COMPLETE_QUERY, key, QueryResultLimit.limitResult(request), context);
+  }
+
+  private WorkflowKey resolveKey(String namespace, ByteString tokenBytes) {
+    TaskToken token = TaskTokens.parseToken(tokenBytes);
+    return router.resolveToken(namespace, token.getNamespaceId(), token.getWorkflowId());
+  }
+
+  private static List<QueueKey> listActivityQueues(
+      WorkflowKey key, RespondWorkflowTaskCompletedRequest request) {
+    String versionId = VersionIds.fromOptions(request.getDeploymentOptions());
+    return request.getCommandsList().stream()
+        .filter(Command::hasScheduleActivityTaskCommandAttributes)
+        .map(Command::getScheduleActivityTaskCommandAttributes)
+        .filter(activity -> !activity.getRequestEagerExecution())
+        .limit(MAX_RESERVED_POLL_COUNT)
+        .map(
+            activity ->
+                QueueKey.forActivities(key.namespaceId(), activity.getTaskQueue().getName())
+                    .withVersion(versionId))
+        .toList();
+  }
+
+  /** Gives back each eager task that can have timed out, as during a pause of this node. */
+  private ByteString omitExpiredTasks(WorkflowKey key, ByteString bytes, Duration callDuration) {
+    if (callDuration.compareTo(MAX_UNCHECKED_CALL_DURATION) <= 0) {
+      return bytes;
+    }
+    var response = WorkflowMethods.COMPLETE_WORKFLOW_TASK.parseResponse(bytes);
+    var validTasks = response.toBuilder().clearActivityTasks();
+    var expiredTasks = RespondWorkflowTaskCompletedResponse.newBuilder();
+    if (response.hasWorkflowTask()
+        && StartedTasks.canHaveTimedOut(
+            StartedTasks.forWorkflow("", response.getWorkflowTask()), callDuration)) {
+      validTasks.clearWorkflowTask();
+      expiredTasks.setWorkflowTask(response.getWorkflowTask());
+    }
+    for (PollActivityTaskQueueResponse activity : response.getActivityTasksList()) {
+      boolean isExpired =
+          StartedTasks.canHaveTimedOut(StartedTasks.forActivity("", activity), callDuration);
+      (isExpired ? expiredTasks : validTasks).addActivityTasks(activity);
+    }
+    releaseEagerTasks(key, expiredTasks.build());
+    return validTasks.build().toByteString();
+  }
+
+  private void releaseEagerTasks(WorkflowKey key, RespondWorkflowTaskCompletedResponse response) {
+    if (response.hasWorkflowTask()) {
+      matcher.releaseTask(
+          key.namespaceId(), StartedTasks.forWorkflow("", response.getWorkflowTask()));
+    }
+    for (PollActivityTaskQueueResponse activity : response.getActivityTasksList()) {
+      matcher.releaseTask(key.namespaceId(), StartedTasks.forActivity("", activity));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.anabranch.server.api.update;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.request.RequestTable;
+import dev.anabranch.engine.run.StartIndex;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.update.UpdateDelivery;
+import dev.anabranch.engine.update.UpdateIndex;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.leader.workflow.LeaderCall;
+import dev.anabranch.server.partition.entry.InputLookup;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Finds the update {@code updateId} in the chain of a named run, which can have been replaced. */
+record NamedChainLookup(LeaderCall call, String updateId) {
+  /** An empty {@code runId} names the current run. */
+  CompletableFuture<Optional<UpdateDelivery>> findDelivery(String runId) {
+    return readRunOrItsId(runId)
+        .thenCompose(
+            namedRun ->
+                readTable(table -> StartIndex.findLastOriginRunId(namedRun, table))
+                    .thenCompose(this::readRunOrItsId)
+                    .thenCompose(
+                        lastOrigin ->
+                            readTable(
+                                table ->
+                                    findDeliveryOfRun(lastOrigin, table)
+                                        .or(() -> findDeliveryOfRun(namedRun, table)))));
+  }
+
+  private Optional<UpdateDelivery> findDeliveryOfRun(RunState run, RequestTable table) {
+    return Optional.ofNullable(
+        run.getRunId().equals(Runs.getFirstRunId(run))
+            ? UpdateIndex.findDeliveryOfOrigin(run.getRunId(), updateId, table)
+            : UpdateIndex.findDelivery(run, updateId, table));
+  }
+
+  /** The table outlives a deleted run, and has entries under its ID if it was an origin. */
+  private CompletableFuture<RunState> readRunOrItsId(String runId) {
+    return call.getPartition()
+        .readRun(call.getKey(), runId)
+        .exceptionally(
+            failure -> {
+              ApiException error = ApiException.fromFailure(failure);
+              if (error.getCode() != Code.NOT_FOUND) {
+                throw error;
+              }
+              RunState.Builder run = RunState.newBuilder().setRunId(runId);
+              run.getOriginBuilder().getLineageBuilder().setOriginRunId(runId);
+              return run.build();
+            });
+  }
+
+  private <T> CompletableFuture<T> readTable(Function<RequestTable, T> query) {
+    return call.getPartition()
+        .readRows(call.getKey(), rows -> query.apply(InputLookup.openTable(rows)));
+  }
+}

@@ -1,0 +1,238 @@
+package dev.anabranch.server.api.update;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.run.StartResult;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.update.UpdateDelivery;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.api.update.UpdateAdmission.Location;
+import dev.anabranch.server.leader.workflow.LeaderCall;
+import dev.anabranch.server.partition.EqualUpdates;
+import io.temporal.api.update.v1.UpdateRef;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/**
+ * Serves the update calls at the partition leader.
+ *
+ * @param isRepeatOnly whether a request that the workflow lacks gets an empty response
+ */
+record UpdateHandlers(boolean isRepeatOnly) {
+  /** SDKs generate such an update ID for each call whose caller has chosen none. */
+  private static final Pattern RANDOM_UUID =
+      Pattern.compile("[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
+
+  CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
+      LeaderCall call, UpdateWorkflowExecutionRequest request) {
+    return new UpdateAdmission(call, request, /* start= */ null, isRepeatOnly)
+        .admitUpdate(
+            UpdateWorkflowExecutionResponse.getDefaultInstance(),
+            location ->
+                requireNamedChain(call, request, location)
+                    .thenCompose(_ -> awaitStage(call, request, location))
+                    .thenApply(progress -> requireResponse(progress, request, location)))
+        .exceptionallyCompose(failure -> checkRefusal(call, request, failure));
+  }
+
+  private static boolean namesOtherRun(UpdateWorkflowExecutionRequest request, String runId) {
+    String namedRunId = request.getWorkflowExecution().getRunId();
+    return !namedRunId.isEmpty() && !namedRunId.equals(runId);
+  }
+
+  /** An update moves only within its chain. Another chain can have an update with the same ID. */
+  private static CompletableFuture<Location> requireNamedChain(
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Location location) {
+    if (location.delivery() != null || !namesOtherRun(request, location.run().runId())) {
+      return completedFuture(location);
+    }
+    String namedRunId = request.getWorkflowExecution().getRunId();
+    return call.getPartition()
+        .readRun(call.getKey(), namedRunId)
+        .thenApply(namedRun -> Runs.getFirstRunId(namedRun).equals(location.run().firstRunId()))
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                    ? call.getPartition()
+                        .readRun(call.getKey(), location.run().runId())
+                        .thenApply(run -> followsDeletedRun(run, namedRunId, getUpdateId(request)))
+                    : failedFuture(failure))
+        .thenApply(
+            isSameChain -> {
+              if (!isSameChain) {
+                throw Errors.createRunClosed();
+              }
+              return location;
+            });
+  }
+
+  /** Throws {@code FAILED_PRECONDITION} if {@code run} has predecessors, and names no such one. */
+  private static boolean followsDeletedRun(RunState run, String deletedRunId, String updateId) {
+    if (run.getRunId().equals(Runs.getFirstRunId(run))) {
+      return false;
+    }
+    if (deletedRunId.equals(run.getStart().getContinuedExecutionRunId())
+        || deletedRunId.equals(run.getOrigin().getBaseRunId())
+        || deletedRunId.equals(Runs.getFirstRunId(run))) {
+      return true;
+    }
+    throw new ApiException(
+        Code.FAILED_PRECONDITION,
+        "Run %s is deleted or has never existed. Run %s has an update with the ID %s, which it can have taken over from that run. Repeat the request without a run ID to get its result."
+            .formatted(deletedRunId, run.getRunId(), updateId));
+  }
+
+  static CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(
+      LeaderCall call, PollWorkflowExecutionUpdateRequest request) {
+    UpdateRef reference = request.getUpdateRef();
+    UpdateWaiter waiter =
+        new UpdateWaiter(
+            call, reference.getUpdateId(), request.getWaitPolicy().getLifecycleStage());
+    return waiter
+        .awaitUpdate(reference.getWorkflowExecution().getRunId())
+        .thenCompose(
+            progress ->
+                progress instanceof UpdateProgress.Missing
+                    ? awaitUpdateOfChain(
+                        call,
+                        waiter,
+                        reference.getWorkflowExecution().getRunId(),
+                        reference.getUpdateId())
+                    : completedFuture(progress))
+        .thenApply(
+            progress -> {
+              UpdateWorkflowExecutionResponse response =
+                  progress.requireResponse(
+                      () ->
+                          Errors.createNotFound(
+                              "update \"%s\" not found".formatted(reference.getUpdateId())));
+              var poll =
+                  PollWorkflowExecutionUpdateResponse.newBuilder()
+                      .setUpdateRef(response.getUpdateRef())
+                      .setStage(response.getStage());
+              return (response.hasOutcome() ? poll.setOutcome(response.getOutcome()) : poll)
+                  .build();
+            });
+  }
+
+  /** Waits for the update in whichever run of the chain of {@code runId} has taken it. */
+  private static CompletableFuture<UpdateProgress> awaitUpdateOfChain(
+      LeaderCall call, UpdateWaiter waiter, String runId, String updateId) {
+    return new NamedChainLookup(call, updateId)
+        .findDelivery(runId)
+        .thenCompose(
+            delivery ->
+                delivery
+                    .map(waiter::findOriginalUpdate)
+                    .orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
+  }
+
+  /**
+   * {@code NOT_FOUND} denies an effect, so it stands only if the named chain never took the update.
+   * A request with a random ID that names none can have reached any chain.
+   */
+  private static CompletableFuture<UpdateWorkflowExecutionResponse> checkRefusal(
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
+    String runId =
+        request.getWorkflowExecution().getRunId().isEmpty()
+            ? request.getFirstExecutionRunId()
+            : request.getWorkflowExecution().getRunId();
+    ApiException error = ApiException.fromFailure(failure);
+    if (error.getCode() != Code.NOT_FOUND
+        || (runId.isEmpty() && !RANDOM_UUID.matcher(getUpdateId(request)).matches())) {
+      throw error;
+    }
+    UpdateWaiter waiter =
+        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
+    return (runId.isEmpty()
+            ? awaitEqualUpdate(call, waiter, request)
+            : awaitUpdateOfChain(call, waiter, runId, getUpdateId(request)))
+        .thenApply(progress -> progress.requireResponse(() -> error));
+  }
+
+  private static CompletableFuture<UpdateProgress> awaitEqualUpdate(
+      LeaderCall call, UpdateWaiter waiter, UpdateWorkflowExecutionRequest request) {
+    return call.getPartition()
+        .readRows(
+            call.getKey(), rows -> EqualUpdates.findLastAcceptance(rows, request.getRequest()))
+        .thenCompose(
+            acceptanceId ->
+                acceptanceId
+                    .map(waiter::awaitAcceptedUpdate)
+                    .orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
+  }
+
+  CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
+      LeaderCall call, ExecuteMultiOperationRequest request) {
+    return attemptUpdateWithStart(call, request, /* isFirstAttempt= */ true);
+  }
+
+  /** A request that joined a run during the workflow task that closes it is attempted again. */
+  private CompletableFuture<ExecuteMultiOperationResponse> attemptUpdateWithStart(
+      LeaderCall call, ExecuteMultiOperationRequest request, boolean isFirstAttempt) {
+    StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
+    UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
+    return new UpdateAdmission(call, update, start, isRepeatOnly)
+        .admitUpdate(
+            ExecuteMultiOperationResponse.getDefaultInstance(),
+            location ->
+                awaitStage(call, update, location)
+                    .thenCompose(
+                        progress ->
+                            isFirstAttempt
+                                    && !location.run().started()
+                                    && progress instanceof UpdateProgress.Aborted
+                                ? attemptUpdateWithStart(call, request, /* isFirstAttempt= */ false)
+                                : completedFuture(
+                                    buildMultiOperationResponse(
+                                        location.run(),
+                                        requireResponse(progress, update, location)))));
+  }
+
+  private static CompletableFuture<UpdateProgress> awaitStage(
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Location location) {
+    UpdateWaiter waiter =
+        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
+    UpdateDelivery delivery = location.delivery();
+    if (delivery == null) {
+      return waiter.awaitUpdate(location.run().runId());
+    }
+    return waiter.findUpdateOfChain(
+        delivery, location.run().firstRunId(), request.getWorkflowExecution().getRunId());
+  }
+
+  /** An admitted update is missing after a rollback, or once its rejection has expired. */
+  private static UpdateWorkflowExecutionResponse requireResponse(
+      UpdateProgress progress, UpdateWorkflowExecutionRequest request, Location location) {
+    return progress.requireResponse(
+        () ->
+            location.isCurrentChain()
+                ? new ApiException(
+                    Code.UNAVAILABLE,
+                    "Update %s must be sent again.".formatted(getUpdateId(request)))
+                : Errors.createRunClosed());
+  }
+
+  private static ExecuteMultiOperationResponse buildMultiOperationResponse(
+      StartResult start, UpdateWorkflowExecutionResponse update) {
+    var response = ExecuteMultiOperationResponse.newBuilder();
+    response.addResponsesBuilder().setStartWorkflow(start.buildResponse());
+    response.addResponsesBuilder().setUpdateWorkflow(update);
+    return response.build();
+  }
+
+  private static String getUpdateId(UpdateWorkflowExecutionRequest request) {
+    return request.getRequest().getMeta().getUpdateId();
+  }
+}

@@ -1,5 +1,0 @@
-/** Search attributes: their types, values and index terms. */
-@NullMarked
-package dev.anabranch.server.attribute;
-
-import org.jspecify.annotations.NullMarked;

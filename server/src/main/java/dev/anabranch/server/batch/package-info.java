@@ -1,5 +1,0 @@
-/** Temporal's batch operations: jobs that apply one call to each run of a query or a list. */
-@NullMarked
-package dev.anabranch.server.batch;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,7 +1,0 @@
-/**
- * Serves the calls with which an operator intervenes in a run: reset, and the activity controls.
- */
-@NullMarked
-package dev.anabranch.server.control;
-
-import org.jspecify.annotations.NullMarked;

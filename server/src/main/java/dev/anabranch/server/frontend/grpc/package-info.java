@@ -1,5 +1,0 @@
-/** Adapts gRPC connections to the socket-free client API. */
-@NullMarked
-package dev.anabranch.server.frontend.grpc;
-
-import org.jspecify.annotations.NullMarked;

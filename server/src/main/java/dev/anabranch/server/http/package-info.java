@@ -1,5 +1,0 @@
-/** The HTTP listener of a node: health, readiness, metrics and the routes that others add. */
-@NullMarked
-package dev.anabranch.server.http;
-
-import org.jspecify.annotations.NullMarked;

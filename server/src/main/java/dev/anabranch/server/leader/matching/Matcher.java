@@ -1,0 +1,225 @@
+package dev.anabranch.server.leader.matching;
+
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.matching.AnnounceTasksResponse;
+import dev.anabranch.protocol.matching.AssignTasksResponse;
+import dev.anabranch.protocol.matching.QueueDescription;
+import dev.anabranch.protocol.matching.QueueId;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskAnnouncement;
+import dev.anabranch.protocol.matching.TaskBatch;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.server.namespace.NamespaceAuthority;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A node's part in task matching: its polls, and its role as a rendezvous node. Thread-safe. */
+public final class Matcher {
+  private static final int MAX_POLL_COUNT = 250_000;
+  private static final int MAX_QUEUE_COUNT = 250_000;
+
+  private final MatchingContext context;
+  private final LeaderClient leaderClient;
+  private final Rendezvous rendezvous;
+  private final BacklogWaits backlogWaits;
+  private final RateLimitNotices rateLimitNotices;
+  private final QueueStatistics statistics;
+  private final NamespaceDirectory directory;
+  private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
+  private final AtomicInteger pollCount = new AtomicInteger();
+  private final AtomicInteger offeredTaskCount = new AtomicInteger();
+
+  public Matcher(
+      NodeRuntime runtime,
+      Topology topology,
+      Transport transport,
+      GroupRouter router,
+      NamespaceAuthority authority,
+      NamespaceDirectory directory) {
+    this.directory = directory;
+    RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
+    context =
+        new MatchingContext(
+            runtime,
+            topology,
+            transport,
+            authority,
+            selector,
+            new OverdueQueues(runtime.getClock()));
+    backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
+    leaderClient = new LeaderClient(context, router, backlogWaits);
+    rendezvous = new Rendezvous(context);
+    rateLimitNotices = new RateLimitNotices(context);
+    statistics = new QueueStatistics(runtime.getClock());
+    transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
+    transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
+    transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
+    runtime.getMeterRegistry().gauge("anabranch.matching.polls", pollCount);
+    runtime.getMeterRegistry().gauge("anabranch.matching.backlog", offeredTaskCount);
+  }
+
+  /** Holds a poll on this node until a task is started for it or it expires. */
+  public Poll addPoll(PollRequest request) {
+    Errors.requireBelowLimit("open polls on this node", pollCount.get(), MAX_POLL_COUNT);
+    rateLimitNotices.recordPoll(request);
+    Poll poll = null;
+    while (poll == null) {
+      poll = queues.computeIfAbsent(request.queue(), this::createQueue).addPoll(request);
+    }
+    pollCount.incrementAndGet();
+    Futures.handleSuccess(
+        poll.getResult(),
+        task -> {
+          pollCount.decrementAndGet();
+          if (StartedTasks.isWorkflowOrActivityTask(task)) {
+            statistics.recordDispatch(request.queue());
+          }
+        });
+    return poll;
+  }
+
+  /** Claims an idle poll of this node for a task that is about to be created, if that is fair. */
+  public @Nullable PollClaim reservePoll(QueueKey key) {
+    PollQueue queue = queues.get(key);
+    PollClaim claim = queue == null ? null : queue.reservePoll();
+    if (claim != null) {
+      claim.setStartListener(() -> statistics.recordAddition(key));
+    }
+    return claim;
+  }
+
+  public OverdueQueues getOverdueQueues() {
+    return context.overdueQueues();
+  }
+
+  /** Returns how long the tasks of a workflow that this node starts are expected to wait. */
+  public double getExpectedWaitMillis(QueueKey key) {
+    return queues.containsKey(key)
+        ? backlogWaits.getWaitMillisForLocalPolls(key)
+        : backlogWaits.getWaitMillis(key);
+  }
+
+  public BacklogWaits getBacklogWaits() {
+    return backlogWaits;
+  }
+
+  /** Offers one task that has no backlog row. The caller repeats the offer while the task waits. */
+  public void offerTask(QueueKey key, TaskHint hint) {
+    context.selector().offerTasks(key, List.of(hint), 0);
+  }
+
+  /** Gives a started task back to its workflow, because no worker will receive it. */
+  public void releaseTask(String namespaceId, StartedTask task) {
+    leaderClient.releaseTask(namespaceId, task);
+  }
+
+  /** Returns a call of {@link #releaseTask} that does not retain the payloads of {@code task}. */
+  public Runnable prepareRelease(String namespaceId, StartedTask task) {
+    StartedTask reference = task.toBuilder().clearResponse().build();
+    return () -> releaseTask(namespaceId, reference);
+  }
+
+  public CacheEvictions getEvictions() {
+    return leaderClient.getEvictions();
+  }
+
+  /** Returns an ID, unique in the deployment, under which tasks can be started. */
+  public String createClaimId() {
+    return leaderClient.createClaimId();
+  }
+
+  /** Ends the idle polls of one worker on one queue, without a task. */
+  public void endPolls(QueueKey key, String identity) {
+    PollQueue queue = queues.get(key);
+    if (queue != null) {
+      queue.endPolls(request -> request.identity().equals(identity));
+    }
+  }
+
+  /** Ends every idle poll without a task, so that its worker polls again. */
+  public void endAllPolls() {
+    queues.values().forEach(queue -> queue.endPolls(request -> true));
+  }
+
+  /** Returns what each live node that answers knows of the queue. */
+  public CompletableFuture<List<QueueDescription>> describeQueue(QueueKey key) {
+    List<QueueDescription> descriptions = new ArrayList<>();
+    CompletableFuture<?> collected = CompletableFuture.completedFuture(true);
+    for (NodeId node : context.topology().getLiveNodes()) {
+      CompletableFuture<QueueDescription> description =
+          context
+              .transport()
+              .call(
+                  node, MatchingMethods.DESCRIBE_QUEUE, key.toProto(), MatchingMethods.CALL_TIMEOUT)
+              .exceptionally(failure -> QueueDescription.getDefaultInstance());
+      collected = collected.thenCompose(previous -> description).thenAccept(descriptions::add);
+    }
+    return collected.thenApply(last -> descriptions);
+  }
+
+  public NodeId getRendezvousNode(QueueKey key) {
+    return context.selector().getPrimaryNode(key);
+  }
+
+  /** Returns the number of tasks that this node's partition leaders have on offer. */
+  AtomicInteger getOfferedTaskCount() {
+    return offeredTaskCount;
+  }
+
+  QueueStatistics getStatistics() {
+    return statistics;
+  }
+
+  MatchingContext getContext() {
+    return context;
+  }
+
+  private PollQueue createQueue(QueueKey key) {
+    Errors.requireBelowLimit("polled task queues on this node", queues.size(), MAX_QUEUE_COUNT);
+    return new PollQueue(context, leaderClient, key, queue -> queues.remove(key, queue));
+  }
+
+  private CompletableFuture<AssignTasksResponse> assignTasks(NodeId source, TaskBatch batch) {
+    PollQueue queue = queues.get(QueueKey.fromProto(batch.getQueue()));
+    return CompletableFuture.completedFuture(
+        queue == null
+            ? AssignTasksResponse.getDefaultInstance()
+            : queue.assignTasks(source, batch));
+  }
+
+  private CompletableFuture<AnnounceTasksResponse> receiveAnnouncement(
+      NodeId source, TaskAnnouncement announcement) {
+    QueueKey key = QueueKey.fromProto(announcement.getQueue());
+    if (announcement.getOverdueMillis() > 0) {
+      context.overdueQueues().markOverdue(key, Duration.ofMillis(announcement.getOverdueMillis()));
+    }
+    PollQueue queue = queues.get(key);
+    boolean hasRecentPoller = queue != null && queue.receiveAnnouncement(source);
+    return CompletableFuture.completedFuture(
+        AnnounceTasksResponse.newBuilder().setHasRecentPoller(hasRecentPoller).build());
+  }
+
+  private CompletableFuture<QueueDescription> describeLocally(QueueId queueId) {
+    QueueDescription.Builder description = QueueDescription.newBuilder();
+    QueueKey key = QueueKey.fromProto(queueId);
+    statistics.describeQueue(key, directory.getTaskRouting(key.namespaceId()), description);
+    PollQueue queue = queues.get(key);
+    if (queue != null) {
+      queue.describeQueue(description);
+    }
+    return rendezvous.describeBacklog(queueId, description);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.anabranch.server.leader.matching;
+
+import java.time.Duration;
+import java.util.OptionalDouble;
+
+/**
+ * A worker's request for one task.
+ *
+ * @param versionId the worker's deployment version, which the key of a sticky queue lacks
+ * @param cacheKey identifies the worker's workflow cache; empty if a full history replaces it
+ * @param maxTasksPerSecond the rate limit that the worker declares for the whole queue
+ * @param timeout the latest time at which the poll ends empty
+ */
+public record PollRequest(
+    QueueKey queue,
+    String versionId,
+    String identity,
+    String cacheKey,
+    OptionalDouble maxTasksPerSecond,
+    Duration timeout) {
+  /** The rate that stands for no limit in Temporal's API. */
+  public static final double UNLIMITED_TASKS_PER_SECOND = 100_000;
+
+  boolean isFromSameWorker(PollRequest other) {
+    return identity.equals(other.identity)
+        && versionId.equals(other.versionId)
+        && cacheKey.equals(other.cacheKey);
+  }
+}

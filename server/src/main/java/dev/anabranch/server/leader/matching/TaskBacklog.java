@@ -1,0 +1,313 @@
+package dev.anabranch.server.leader.matching;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.engine.state.DispatchableTask;
+import dev.anabranch.engine.state.DispatchableTasks;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.versioning.TaskRouting;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.Subscription;
+import dev.anabranch.server.partition.StateListener;
+import dev.anabranch.server.partition.WriteLease;
+import dev.anabranch.server.partition.context.StateChange;
+import dev.anabranch.server.partition.metrics.TaskQueueMetrics;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * The index of one partition's tasks that wait for a poller. Every site maintains the rows, in the
+ * commit that changes the workflow; only a site that can write offers the tasks. A task that starts
+ * in the decision that creates it never gets a row. Confined to the partition's loop.
+ */
+public final class TaskBacklog implements StateListener {
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
+  private static final Duration RELOAD_DELAY = Duration.ofSeconds(10);
+  private static final int DEFAULT_PRIORITY = 3;
+
+  /**
+   * Beyond this, each sweep drops the least recently changed queues, and a scan cycles through
+   * them.
+   */
+  private static final int MAX_QUEUE_COUNT = 512;
+
+  private final MatchingContext context;
+  private final LeaderSession session;
+  private final WriteLease writeLease;
+  private final NamespaceDirectory directory;
+  private final Subscription directorySubscription;
+
+  /** The routing from which the routes of each active namespace derive. */
+  private final Map<String, TaskRouting> routingByNamespace = new HashMap<>();
+
+  private final Map<String, QueueScan> scansByActiveNamespace = new LinkedHashMap<>();
+
+  /** Ordered by last change. */
+  private final SequencedMap<BacklogRoute, QueueBacklog> queues = new LinkedHashMap<>();
+
+  private final Set<String> reloadingNamespaces = new HashSet<>();
+  private final QueueStatistics statistics;
+  private final BacklogCounter counter;
+  private final Counter indexedTasks;
+  private final AtomicInteger nodeOfferedCount;
+  private int reportedCount;
+  private boolean isSweepScheduled;
+
+  public TaskBacklog(
+      Matcher matcher,
+      LeaderSession session,
+      WriteLease writeLease,
+      NamespaceDirectory directory,
+      TaskQueueMetrics metrics) {
+    this.statistics = matcher.getStatistics();
+    this.counter = new BacklogCounter(session, metrics, statistics, directory);
+    this.context = matcher.getContext();
+    this.nodeOfferedCount = matcher.getOfferedTaskCount();
+    this.session = session;
+    this.writeLease = writeLease;
+    this.indexedTasks = context.runtime().getMeterRegistry().counter("anabranch.matching.indexed");
+    this.directory = directory;
+    this.directorySubscription =
+        directory.addListener(
+            namespace ->
+                session
+                    .getLoop()
+                    .execute(
+                        () -> {
+                          updateRouting(namespace.getId());
+                          if (namespace.getDeleted()) {
+                            counter.removeDeletedNamespaces();
+                          }
+                        }));
+    writeLease.addWritableListener(this::activateNamespace);
+  }
+
+  @Override
+  public void handleStateChange(StateChange change, KeyValueWriter writer) {
+    List<DispatchableTask> oldTasks = listTasks(change.before());
+    List<DispatchableTask> newTasks = listTasks(change.after());
+    if (oldTasks.equals(newTasks)) {
+      return;
+    }
+    Set<BacklogRoute> changedQueues = new LinkedHashSet<>();
+    for (BacklogRow row : subtractTasks(change.key(), oldTasks, newTasks)) {
+      writer.delete(row.key());
+      counter.recordChange(row, -1);
+      changeWindow(row, changedQueues, queue -> queue.removeRow(row.key()));
+    }
+    for (BacklogRow row : subtractTasks(change.key(), newTasks, oldTasks)) {
+      writer.put(row.key(), row.encodeValue());
+      counter.recordChange(row, 1);
+      indexedTasks.increment();
+      changeWindow(
+          row,
+          changedQueues,
+          queue -> {
+            queue.addRow(row);
+            statistics.recordAddition(queue.getTarget());
+          });
+    }
+    changedQueues.forEach(this::offerDueTasks);
+  }
+
+  /** Stops offering a task that cannot start, so that it does not hold up its queue. */
+  public void skipTask(QueueKey polledQueue, TaskHint hint) {
+    withdrawRow(BacklogRow.forHint(polledQueue, hint));
+  }
+
+  /** Like {@link #skipTask}, until {@link #restoreTask}. */
+  public void withdrawTask(WorkflowKey workflow, DispatchableTask task) {
+    withdrawRow(BacklogRow.forTask(workflow, task));
+  }
+
+  /** Offers {@code task} again if {@code state}, the workflow's last staged state, still has it. */
+  public void restoreTask(WorkflowKey workflow, WorkflowState state, DispatchableTask task) {
+    if (listTasks(state).contains(task)) {
+      BacklogRow row = BacklogRow.forTask(workflow, task);
+      Set<BacklogRoute> changedQueues = new LinkedHashSet<>();
+      changeWindow(row, changedQueues, queue -> queue.addRow(row));
+      changedQueues.forEach(this::offerDueTasks);
+    }
+  }
+
+  private void withdrawRow(BacklogRow row) {
+    BacklogRoute route = getRoute(row);
+    QueueBacklog queue = queues.get(route);
+    if (queue != null) {
+      queue.removeRow(row.key());
+      offerDueTasks(route);
+    }
+  }
+
+  /** Calls {@link #reloadNamespace} after a delay, once for all calls until then. */
+  public void scheduleReload(String namespaceId) {
+    if (reloadingNamespaces.add(namespaceId)) {
+      session
+          .getLoop()
+          .schedule(
+              RELOAD_DELAY,
+              () -> {
+                reloadingNamespaces.remove(namespaceId);
+                reloadNamespace(namespaceId);
+              });
+    }
+  }
+
+  /** Offers the namespace's tasks again, including those that {@link #skipTask} has withdrawn. */
+  public void reloadNamespace(String namespaceId) {
+    if (writeLease.isWritable(namespaceId)) {
+      activateNamespace(namespaceId);
+    }
+  }
+
+  /** Call it when the session has closed. */
+  public void close() {
+    directorySubscription.cancel();
+    counter.close();
+    reportOfferedCount(0);
+  }
+
+  /** Returns the task's priority. Lower values are dispatched first. */
+  public static int getPriority(DispatchableTask task) {
+    int priority = task.priority().getPriorityKey();
+    return priority > 0 ? priority : DEFAULT_PRIORITY;
+  }
+
+  // Rows must not depend on the site's current version, which changes without a state change.
+  private static List<DispatchableTask> listTasks(WorkflowState state) {
+    return DispatchableTasks.getTasks(state, state.getTipId().getFailoverVersion());
+  }
+
+  private static List<BacklogRow> subtractTasks(
+      WorkflowKey workflow, List<DispatchableTask> tasks, List<DispatchableTask> excludedTasks) {
+    Set<DispatchableTask> excluded = new HashSet<>(excludedTasks);
+    return tasks.stream()
+        .filter(task -> !excluded.contains(task))
+        .map(task -> BacklogRow.forTask(workflow, task))
+        .toList();
+  }
+
+  private void changeWindow(
+      BacklogRow row, Set<BacklogRoute> changedQueues, Consumer<QueueBacklog> change) {
+    if (scansByActiveNamespace.containsKey(row.queue().namespaceId())) {
+      BacklogRoute route = getRoute(row);
+      change.accept(getQueue(route));
+      changedQueues.add(route);
+    }
+  }
+
+  private BacklogRoute getRoute(BacklogRow row) {
+    return BacklogRoute.forRow(getRouting(row.queue().namespaceId()), row);
+  }
+
+  private TaskRouting getRouting(String namespaceId) {
+    return routingByNamespace.getOrDefault(namespaceId, TaskRouting.getDefaultInstance());
+  }
+
+  private void updateRouting(String namespaceId) {
+    if (scansByActiveNamespace.containsKey(namespaceId)
+        && !getRouting(namespaceId).equals(directory.getTaskRouting(namespaceId))) {
+      activateNamespace(namespaceId);
+    }
+  }
+
+  private QueueBacklog getQueue(BacklogRoute route) {
+    QueueKey key = route.source();
+    QueueBacklog queue = queues.remove(route);
+    if (queue == null) {
+      queue = new QueueBacklog(context, session, getRouting(key.namespaceId()), route);
+      // Until a scan has finished, a queue that is not in memory can still have rows.
+      if (!requireNonNull(scansByActiveNamespace.get(key.namespaceId())).isFinished()) {
+        queue.markUnloaded(BacklogRow.startQueueKey(key).build());
+      }
+    }
+    queues.put(route, queue);
+    return queue;
+  }
+
+  private void offerDueTasks(BacklogRoute route) {
+    QueueBacklog queue = requireNonNull(queues.get(route));
+    queue.offerDueTasks();
+    if (queue.isEmpty()) {
+      queues.remove(route);
+    } else {
+      scheduleSweep();
+    }
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled) {
+      isSweepScheduled = true;
+      session.getLoop().schedule(SWEEP_INTERVAL, this::sweepQueues);
+    }
+  }
+
+  private void sweepQueues() {
+    isSweepScheduled = false;
+    scansByActiveNamespace.keySet().removeIf(namespaceId -> !writeLease.isWritable(namespaceId));
+    queues
+        .keySet()
+        .removeIf(route -> !scansByActiveNamespace.containsKey(route.source().namespaceId()));
+    routingByNamespace.keySet().retainAll(scansByActiveNamespace.keySet());
+    while (queues.size() > MAX_QUEUE_COUNT) {
+      String namespaceId = queues.pollFirstEntry().getKey().source().namespaceId();
+      requireNonNull(scansByActiveNamespace.get(namespaceId)).requestPass();
+    }
+    queues.values().forEach(QueueBacklog::checkRendezvousNode);
+    List.copyOf(queues.keySet()).forEach(this::offerDueTasks);
+    List.copyOf(scansByActiveNamespace.values()).forEach(this::continueScan);
+    reportOfferedCount(queues.values().stream().mapToInt(QueueBacklog::getOfferedCount).sum());
+  }
+
+  private void reportOfferedCount(int count) {
+    nodeOfferedCount.addAndGet(count - reportedCount);
+    reportedCount = count;
+  }
+
+  private void activateNamespace(String namespaceId) {
+    QueueScan scan = new QueueScan(session, namespaceId);
+    scansByActiveNamespace.put(namespaceId, scan);
+    routingByNamespace.put(namespaceId, directory.getTaskRouting(namespaceId));
+    // Rendezvous nodes have used up the earlier offers on starts that were refused.
+    queues.keySet().removeIf(route -> route.source().namespaceId().equals(namespaceId));
+    continueScan(scan);
+  }
+
+  private void continueScan(QueueScan scan) {
+    if (scan.isFinished()) {
+      return;
+    }
+    scheduleSweep();
+    scan.readPage(
+        firstRows -> {
+          firstRows.forEach(this::loadQueue);
+          if (queues.size() < MAX_QUEUE_COUNT) {
+            continueScan(scan);
+          }
+        });
+  }
+
+  private void loadQueue(BacklogRow firstRow) {
+    String namespaceId = firstRow.queue().namespaceId();
+    for (BacklogRoute route : BacklogRoute.listRoutes(getRouting(namespaceId), firstRow)) {
+      if (scansByActiveNamespace.containsKey(namespaceId) && !queues.containsKey(route)) {
+        getQueue(route).markUnloaded(firstRow.key());
+        offerDueTasks(route);
+      }
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.anabranch.server.leader.request;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.run.StopMarkers;
+import dev.anabranch.engine.signal.RefusedSignals;
+import dev.anabranch.engine.signal.SignalHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.frontend.RetryAtClient;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decision that follows a handler's outcome, and writes what makes that outcome final.
+ *
+ * <p>A workflow is <em>unknown</em> if it has no open run, and a stranded tail can still win. That
+ * tail can hold an acknowledged start, which any transition of this site would roll back. So only a
+ * stop writes to an unknown workflow, and any other refusal becomes {@code UNAVAILABLE}.
+ */
+record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransaction update) {
+  /**
+   * {@code awaitedId} must be confirmed before {@code outcome} leaves, unless it is {@code NONE}.
+   */
+  record Answer<R>(Outcome<R> outcome, TransitionId awaitedId) {}
+
+  /** Returns the IDs that {@link #checkOutcome} looks up. */
+  static List<String> listInputIds(RequestPolicy policy) {
+    String inputId = InputIds.forSignal(policy.signalRequestId());
+    return policy.signalRequestId().isEmpty()
+        ? List.of()
+        : List.of(inputId, RefusedSignals.getRefusalId(inputId));
+  }
+
+  /** The calling node repeats the attempt after this error. */
+  static ApiException createChangeError(WorkflowKey key) {
+    return new ApiException(
+        Code.UNAVAILABLE,
+        "The current run or the winning branch of workflow %s changed during the call."
+            .formatted(key.workflowId()));
+  }
+
+  /**
+   * Throws {@code UNAVAILABLE} if {@code outcome} cannot be made final.
+   *
+   * @param stopResponse null if the request needs no further stop marker
+   */
+  <R> Answer<R> checkOutcome(
+      Outcome<R> outcome, Observation observation, @Nullable Supplier<R> stopResponse) {
+    Decision decision = update.getDecision();
+    Code code = outcome.getCode();
+    boolean hasSameTip = decision.getParentState().getTipId().equals(observation.tipId());
+    boolean needsStopMarker =
+        policy.stopKind() == RequestPolicy.StopKind.STOP
+            && stopResponse != null
+            && observation.isReconciling()
+            && (code == Code.OK || code == Code.NOT_FOUND)
+            && decision.getContext().formatVersion() >= FormatVersions.VERSION_4
+            && policy.target().selectsRun(decision.getRun())
+            && !isNamedCloseFinal();
+    if (observation.failoverVersion() != decision.getFailoverVersion()
+        || !(TransitionIds.isNone(observation.tipId())
+            || update.isOnWinningBranch(observation.tipId()))
+        || (code != Code.OK && !hasSameTip && (!observation.isClaimed() || hasDeliveredSignal()))
+        || (needsStopMarker && hasOpenedRunAfter(observation.tipId()))) {
+      throw createChangeError(update.getKey());
+    }
+    Outcome<R> finalOutcome = outcome;
+    if (needsStopMarker && !decision.hasOpenRun()) {
+      decision.setControlOperation(true);
+      StopMarkers.recordStop(decision);
+      if (code != Code.OK) {
+        finalOutcome = new Outcome.Response<>(Objects.requireNonNull(stopResponse).get());
+      }
+    } else if (outcome instanceof Outcome.Refusal<R>(ApiException error)
+        && observation.isReconciling()) {
+      recordRefusal(error, observation);
+    }
+    return new Answer<>(finalOutcome, prepareConfirmation(decision.getState().getTipId()));
+  }
+
+  /**
+   * Returns the transition whose confirmation confirms {@code id}, a transition of the decision's
+   * branch, or {@code NONE} if none is awaited. Claims the version if that is necessary.
+   */
+  TransitionId prepareConfirmation(TransitionId id) {
+    TransitionId awaitedId = update.findAwaitedId(id);
+    if (awaitedId == null) {
+      return TransitionIds.NONE;
+    }
+    if (isWorkflowUnknown()) {
+      throw createUnknownWorkflowError();
+    }
+    update.getDecision().claimVersion();
+    return awaitedId;
+  }
+
+  /** Keeps an earlier attempt on a losing branch or in a stranded tail from taking effect. */
+  private void recordRefusal(ApiException error, Observation observation) {
+    Decision decision = update.getDecision();
+    boolean isNotFound = error.getCode() == Code.NOT_FOUND;
+    if (isNotFound && hasOpenedRunAfter(observation.tipId())) {
+      throw createChangeError(update.getKey());
+    }
+    if (isNotFound && !decision.hasOpenRun() && update.mayHavePendingInputs()) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "Workflow %s has no open run, and signals that can open one await their re-injection."
+              .formatted(decision.getWorkflowId()));
+    }
+    if (isWorkflowUnknown()
+        && (error.getCode() == Code.ALREADY_EXISTS || (isNotFound && !isNamedCloseFinal()))) {
+      throw createUnknownWorkflowError();
+    }
+    if (!decision.hasOpenRun() && (update.canTailWin() || !decision.getState().hasTipId())) {
+      return;
+    }
+    if (!policy.signalRequestId().isEmpty()) {
+      String inputId = InputIds.forSignal(policy.signalRequestId());
+      RefusedSignals.recordRefusal(
+          decision, inputId, update.findInput(RefusedSignals.getRefusalId(inputId)));
+    }
+    decision.claimVersion();
+  }
+
+  /** Returns whether the request names a chain that had closed before every stranded tail began. */
+  private boolean isNamedCloseFinal() {
+    Decision decision = update.getDecision();
+    long tipVersion = decision.getState().getTipId().getFailoverVersion();
+    List<Long> awaitedVersions =
+        partition.getLagWindows().listAwaitedVersions(update.getKey().namespaceId());
+    return policy.target().namesRun(decision.getRun())
+        && !decision.hasOpenRun()
+        && !update.mayHavePendingInputs()
+        && !awaitedVersions.isEmpty()
+        && tipVersion <= Collections.min(awaitedVersions);
+  }
+
+  private boolean isWorkflowUnknown() {
+    return policy.canTargetBeStranded() && update.isWorkflowUnknown();
+  }
+
+  private boolean hasOpenedRunAfter(TransitionId tipId) {
+    Decision decision = update.getDecision();
+    return decision.hasOpenRun()
+        && TransitionIds.isAfter(decision.getRun().getFirstTransitionId(), tipId);
+  }
+
+  private boolean hasDeliveredSignal() {
+    if (policy.signalRequestId().isEmpty()) {
+      return false;
+    }
+    InputOccurrence occurrence = update.findInput(InputIds.forSignal(policy.signalRequestId()));
+    return occurrence != null && !SignalHandler.isLate(occurrence);
+  }
+
+  private ApiException createUnknownWorkflowError() {
+    partition
+        .getStepMetrics()
+        .countUnknownWorkflowCall(update.getDecision().getContext().namespaceName());
+    return new ApiException(
+        Code.UNAVAILABLE,
+        ("Workflow %s has no open run at this site, but the lag window of %s is open, so its start can still arrive."
+                + " Repeat the request with the same request ID, or use signal-with-start."
+                + " This ends when the earlier site returns or is retired, or after the namespace's --unknown-workflow-timeout.")
+            .formatted(
+                update.getKey().workflowId(),
+                partition.getLagWindows().describeLastFailover(update.getKey().namespaceId())),
+        RetryAtClient.getDefaultInstance());
+  }
+}

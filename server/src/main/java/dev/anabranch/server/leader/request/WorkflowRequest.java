@@ -1,0 +1,217 @@
+package dev.anabranch.server.leader.request;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.engine.run.StopMarkers;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a request at its workflow's leader. Confined to the partition's loop.
+ *
+ * <p>A control operation passes these stages:
+ *
+ * <ol>
+ *   <li>Admit: it writes nothing until a standby is current, and until the start of the current run
+ *       is confirmed. Every later active site therefore knows the chain to which it applies.
+ *   <li>Claim: if the run is open, its branch is extended under the current version. An earlier
+ *       attempt in a stranded tail then loses, so a refusal is true.
+ *   <li>Decide: the handler runs. Its transitions are barriers for the workflow's later activities.
+ *   <li>Confirm: {@link AnswerCheck} checks the outcome, which leaves once the tip is confirmed.
+ * </ol>
+ *
+ * <p>A start or a signal only decides. Its refusal also passes the last stage if an earlier attempt
+ * can be stranded, or if the namespace confirms every write.
+ */
+public final class WorkflowRequest {
+  private final Partition partition;
+  private final WorkflowKey key;
+  private final RequestPolicy policy;
+  private final ConfirmationWaiter waiter;
+  private @Nullable Observation observation;
+
+  /** The start or reset whose chain the control operation may change. Null before admission. */
+  private @Nullable String admittedOriginRunId;
+
+  private boolean hasStopMarker;
+
+  public WorkflowRequest(
+      Partition partition, WorkflowKey key, RequestPolicy policy, ConfirmationWaiter waiter) {
+    this.partition = partition;
+    this.key = key;
+    this.policy = policy;
+    this.waiter = waiter;
+  }
+
+  /** Returns whether {@code failure} tells a client that its request has had no effect. */
+  public static boolean isRefusal(Throwable failure) {
+    return switch (ApiException.fromFailure(failure).getCode()) {
+      case NOT_FOUND, ALREADY_EXISTS, FAILED_PRECONDITION, INVALID_ARGUMENT -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Runs {@code handler}, which decides through {@link #updateWorkflow}, between the other stages.
+   *
+   * @param stopResponse the response of a stop that finds no open run, but writes a stop marker
+   */
+  public <R> CompletableFuture<R> serveWrite(
+      Supplier<CompletableFuture<R>> handler, Supplier<R> stopResponse) {
+    if (policy.isConfirmed()) {
+      return waiter
+          .awaitCurrentStandby()
+          .thenCompose(_ -> partition.updateWorkflow(key, this::admitOperation))
+          .thenCompose(waiter::awaitConfirmedStart)
+          .thenCompose(_ -> confirmOutcome(handler, stopResponse));
+    }
+    return handler
+        .get()
+        .exceptionallyCompose(
+            failure ->
+                needsConfirmedRefusal()
+                    ? confirmOutcome(() -> CompletableFuture.failedFuture(failure), stopResponse)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Runs {@code handler}, which reads the result of a control operation and calls {@link
+   * #setObservedTip}, and delays its outcome until that is confirmed.
+   */
+  public <R> CompletableFuture<R> serveConfirmedRead(Supplier<CompletableFuture<R>> handler) {
+    return partition
+        .updateWorkflow(key, this::recordObservation)
+        .thenCompose(_ -> confirmOutcome(handler, /* stopResponse= */ null));
+  }
+
+  /** Like {@link Partition#updateWorkflow}, for a decision of the request's handler. */
+  public <R> CompletableFuture<R> updateWorkflow(
+      List<String> inputIds, Function<WorkflowTransaction, R> handler) {
+    return partition.updateWorkflow(
+        key,
+        inputIds,
+        update ->
+            admittedOriginRunId == null
+                ? decideAndObserveRefusal(update, handler)
+                : decideControlOperation(update, handler));
+  }
+
+  /** Declares that the outcome derives from a state that the handler read after its decisions. */
+  public void setObservedTip(TransitionId tipId) {
+    observation = Objects.requireNonNull(observation).withTipId(tipId);
+  }
+
+  /** Returns the tip on which a decision failed, if a stranded tail could still follow it then. */
+  public @Nullable TransitionId findUnreconciledTipId() {
+    return observation != null && observation.isReconciling() && !observation.isClaimed()
+        ? observation.tipId()
+        : null;
+  }
+
+  /** Returns the transition whose confirmation confirms the start of the current run. */
+  private TransitionId admitOperation(WorkflowTransaction update) {
+    Decision decision = update.getDecision();
+    admittedOriginRunId = getOriginRunId(decision.getParentState());
+    if (decision.hasOpenRun()) {
+      decision.claimVersion();
+    }
+    TransitionId awaitedId =
+        new AnswerCheck(partition, policy, update)
+            .prepareConfirmation(decision.getRun().getFirstTransitionId());
+    observation = recordObservation(update).withTipId(decision.getState().getTipId());
+    return awaitedId;
+  }
+
+  private <R> R decideAndObserveRefusal(
+      WorkflowTransaction update, Function<WorkflowTransaction, R> handler) {
+    try {
+      return handler.apply(update);
+    } catch (ApiException error) {
+      recordObservation(update);
+      throw error;
+    }
+  }
+
+  private <R> R decideControlOperation(
+      WorkflowTransaction update, Function<WorkflowTransaction, R> handler) {
+    Decision decision = update.getDecision();
+    String originRunId = getOriginRunId(decision.getParentState());
+    if (Objects.requireNonNull(observation).failoverVersion() != decision.getFailoverVersion()
+        || !(originRunId.isEmpty() || originRunId.equals(admittedOriginRunId))) {
+      throw AnswerCheck.createChangeError(key);
+    }
+    Observation parentObservation = recordObservation(update);
+    boolean isStop =
+        switch (policy.stopKind()) {
+          case NONE -> false;
+          case STOP -> decision.hasOpenRun() && policy.target().selectsRun(decision.getRun());
+          case REPLACEMENT -> true;
+        };
+    int earlierRecordCount = decision.getRecordCount();
+    decision.setControlOperation(true);
+    R result = handler.apply(update);
+    if (decision.getRecordCount() == earlierRecordCount) {
+      decision.setControlOperation(false);
+      return result;
+    }
+    // The retry of a replacing start can write a receipt, and replaces nothing.
+    if (isStop
+        && (policy.stopKind() == RequestPolicy.StopKind.STOP
+            || !originRunId.equals(getOriginRunId(decision.getState())))) {
+      StopMarkers.recordStop(decision);
+      hasStopMarker = true;
+    }
+    admittedOriginRunId = getOriginRunId(decision.getState());
+    observation = parentObservation.withTipId(decision.getContext().transitionId());
+    return result;
+  }
+
+  private <R> CompletableFuture<R> confirmOutcome(
+      Supplier<CompletableFuture<R>> handler, @Nullable Supplier<R> stopResponse) {
+    return completedFuture(handler)
+        .thenCompose(Supplier::get)
+        .handle(Outcome::fromResult)
+        .thenCompose(
+            outcome ->
+                partition.updateWorkflow(
+                    key,
+                    AnswerCheck.listInputIds(policy),
+                    update ->
+                        new AnswerCheck(partition, policy, update)
+                            .checkOutcome(
+                                outcome,
+                                Objects.requireNonNull(observation),
+                                hasStopMarker ? null : stopResponse)))
+        .thenCompose(
+            answer ->
+                waiter
+                    .awaitConfirmedAnswer(answer.awaitedId())
+                    .thenApply(_ -> answer.outcome().getResponse()));
+  }
+
+  private boolean needsConfirmedRefusal() {
+    return observation != null
+        && (observation.isReconciling()
+            || partition.getConfirmations().hasMultiSiteDurability(key.namespaceId()));
+  }
+
+  private Observation recordObservation(WorkflowTransaction update) {
+    observation = Observation.fromTransaction(update, partition.getLagWindows());
+    return observation;
+  }
+
+  private static String getOriginRunId(WorkflowState state) {
+    return state.getRun().getOrigin().getLineage().getOriginRunId();
+  }
+}

@@ -1,0 +1,394 @@
+package dev.anabranch.server.leader.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.activity.ActivityPollResponses;
+import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.activity.MultiSiteSteps;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.DispatchableTask;
+import dev.anabranch.engine.state.DispatchableTasks;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.state.TokenCodec;
+import dev.anabranch.engine.task.StartedWorkflowTask;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
+import dev.anabranch.engine.versioning.VersionRouter;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.matching.Poller;
+import dev.anabranch.protocol.matching.QueueId;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.state.PendingWorkflowTask;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.leader.matching.Matcher;
+import dev.anabranch.server.leader.matching.PollClaim;
+import dev.anabranch.server.leader.matching.QueueKey;
+import dev.anabranch.server.leader.matching.StartedTasks;
+import dev.anabranch.server.leader.matching.TaskBacklog;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import io.temporal.api.enums.v1.TaskQueueType;
+import io.temporal.api.query.v1.WorkflowQuery;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts tasks inside decisions and builds what their workers receive. Confined to the partition's
+ * loop.
+ *
+ * <p>Every future here follows {@link WorkflowTransaction#getCommit}, so no task leaves before its
+ * start has committed under the lease (R1, R4).
+ */
+final class TaskStarter {
+  private final Partition partition;
+  private final Matcher matcher;
+  private final QueryRegistry queries;
+  private final WorkerCachePolicy cachePolicy;
+  private final MultiSiteDispatcher multiSiteDispatcher;
+  private final DispatchBarrier barrier;
+  private final AncestorGate ancestorGate;
+  private final StickyMissPredictor missPredictor = new StickyMissPredictor();
+
+  TaskStarter(
+      Partition partition,
+      Matcher matcher,
+      QueryRegistry queries,
+      WorkerCachePolicy cachePolicy,
+      DispatchBarrier barrier,
+      AncestorGate ancestorGate,
+      MultiSiteDispatcher multiSiteDispatcher) {
+    this.partition = partition;
+    this.matcher = matcher;
+    this.queries = queries;
+    this.cachePolicy = cachePolicy;
+    this.barrier = barrier;
+    this.ancestorGate = ancestorGate;
+    this.multiSiteDispatcher = multiSiteDispatcher;
+  }
+
+  AncestorGate getAncestorGate() {
+    return ancestorGate;
+  }
+
+  WorkerCachePolicy getCachePolicy() {
+    return cachePolicy;
+  }
+
+  StickyMissPredictor getMissPredictor() {
+    return missPredictor;
+  }
+
+  /** Starts the decision's dispatchable tasks for polls that are idle on this node. */
+  void startTasksForLocalPolls(WorkflowTransaction update) {
+    WorkflowKey key = update.getKey();
+    QueueKey exhaustedQueue = null;
+    for (DispatchableTask task : listTasks(update)) {
+      if (multiSiteDispatcher.mustWait(update, task)
+          || ancestorGate.requiresPermit(update.getDecision())
+          || DispatchBarrier.findAwaitedId(update, task) != null) {
+        continue;
+      }
+      QueueKey queue = selectQueue(update, task);
+      PollClaim claim = queue.equals(exhaustedQueue) ? null : reservePoll(update, task, queue);
+      if (claim == null) {
+        exhaustedQueue = queue;
+        continue;
+      }
+      matcher.getBacklogWaits().recordImmediateStart(key.namespaceId());
+      Futures.handleOutcome(
+          startTask(update, task, claim.getPoller()),
+          (startedTask, failure) -> {
+            if (failure == null) {
+              claim.deliverTask(startedTask);
+            } else {
+              claim.recoverTask(key.workflowId());
+            }
+          });
+    }
+  }
+
+  /** Prefers the normal queue for a run that its sticky worker has probably evicted. */
+  private @Nullable PollClaim reservePoll(
+      WorkflowTransaction update, DispatchableTask task, QueueKey queue) {
+    PollClaim claim = null;
+    if (!task.stickyQueue().isEmpty()) {
+      QueueKey normalQueue = QueueKey.forWorkflowTasks(queue.namespaceId(), task.taskQueue());
+      if (missPredictor.predictMiss(update.getKey(), normalQueue, update.getIdleMillis())) {
+        claim = matcher.reservePoll(normalQueue.withVersion(selectVersion(update, task)));
+      }
+    }
+    return claim != null ? claim : matcher.reservePoll(queue);
+  }
+
+  /** Starts one dispatchable task for each of {@code pollers} whose queue has one. */
+  List<CompletableFuture<StartedTask>> startTasks(
+      WorkflowTransaction update, List<Poller> pollers) {
+    update.salvageSteps();
+    List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
+    List<DispatchableTask> tasks = listTasks(update);
+    // These tasks travel in the call's reply, which must not wait for a second site.
+    tasks.removeIf(
+        task ->
+            MultiSiteDispatcher.isMultiSite(update, task)
+                || ancestorGate.requiresPermit(update.getDecision())
+                || DispatchBarrier.findAwaitedId(update, task) != null);
+    for (Poller poller : pollers) {
+      QueueKey queue = QueueKey.fromProto(poller.getQueue());
+      int index = Runs.findIndex(tasks, task -> selectQueue(update, task).equals(queue));
+      if (index >= 0) {
+        matcher.getBacklogWaits().recordImmediateStart(queue.namespaceId());
+        startedTasks.add(startTask(update, tasks.remove(index), poller));
+      }
+    }
+    return startedTasks;
+  }
+
+  /** Starts the task that {@code hint} names, if it still waits for a poll of this queue. */
+  CompletableFuture<StartedTask> startHintedTask(
+      WorkflowTransaction update, TaskHint hint, Poller poller) {
+    if (!ancestorGate.requiresPermit(update.getDecision())) {
+      return startPermittedTask(update, hint, poller);
+    }
+    WorkflowKey key = update.getKey();
+    return update
+        .getCommit()
+        .thenCompose(
+            snapshot ->
+                ancestorGate.requestPermit(snapshot, QueueKey.fromProto(poller.getQueue()), hint))
+        .thenCompose(
+            isPermitted ->
+                isPermitted
+                    ? partition.updateWorkflowAndAwait(
+                        key, next -> startPermittedTask(next, hint, poller))
+                    : completedFuture(StartedTasks.NONE));
+  }
+
+  private CompletableFuture<StartedTask> startPermittedTask(
+      WorkflowTransaction update, TaskHint hint, Poller poller) {
+    QueueId queue = poller.getQueue();
+    DispatchableTask task =
+        Runs.findFirst(
+            listTasks(update),
+            candidate ->
+                candidate.type() == queue.getType()
+                    && candidate.scheduledEventId() == hint.getScheduledEventId()
+                    && candidate.taskQueue().equals(hint.getNormalQueue()));
+    TransitionId awaitedId = task == null ? null : DispatchBarrier.findAwaitedId(update, task);
+    if (task != null && awaitedId != null) {
+      barrier.deferTask(update, task, awaitedId);
+      return completedFuture(StartedTasks.NONE);
+    }
+    if (task != null && multiSiteDispatcher.mustWait(update, task)) {
+      multiSiteDispatcher.deferTask(QueueKey.fromProto(queue), hint);
+      return completedFuture(StartedTasks.NONE);
+    }
+    return task == null ? completedFuture(StartedTasks.NONE) : startTask(update, task, poller);
+  }
+
+  /**
+   * Starts the scheduled workflow task. Only a worker that has the run cached is {@code isSticky}.
+   */
+  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startWorkflowTask(
+      WorkflowTransaction update, String identity, String requestId, boolean isSticky) {
+    return WorkflowTaskHandler.startTask(update.getDecision(), identity, requestId, isSticky)
+        .map(task -> buildWorkflowTask(update, task, listCarriedQueries(update.getKey(), task)))
+        .orElseGet(() -> completedFuture(Optional.empty()));
+  }
+
+  /**
+   * A retry carries none, because their results can have made the first attempt too large. Nor does
+   * the task of a withdrawn update, if Core would replay it as part of the previous one.
+   */
+  private Map<String, WorkflowQuery> listCarriedQueries(WorkflowKey key, StartedWorkflowTask task) {
+    return task.response().getAttempt() > 1 || QueryTasks.resemblesHeartbeat(task)
+        ? Map.of()
+        : queries.listWaitingQueries(key, task.runId());
+  }
+
+  /** Starts the task that answers a heartbeat of its worker's previous task. */
+  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startHeartbeatTask(
+      WorkflowTransaction update, String identity, String requestId) {
+    return WorkflowTaskHandler.startTask(
+            update.getDecision(), identity, requestId, /* fromStickyQueue= */ true)
+        .map(
+            task ->
+                buildWorkflowTask(
+                    update,
+                    describeHeartbeatTask(update),
+                    queries.listWaitingQueries(update.getKey(), task.runId())))
+        .orElseGet(() -> completedFuture(Optional.empty()));
+  }
+
+  /** Like {@link #findWorkflowTask}, for a task of {@link #startHeartbeatTask}. */
+  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> findHeartbeatTask(
+      WorkflowTransaction update, String requestId) {
+    return hasWorkflowTask(update.getDecision(), requestId)
+        ? buildWorkflowTask(update, describeHeartbeatTask(update), Map.of())
+        : completedFuture(Optional.empty());
+  }
+
+  private static StartedWorkflowTask describeHeartbeatTask(WorkflowTransaction update) {
+    return StartedWorkflowTask.forHeartbeat(
+        update.getKey().namespaceId(), update.getDecision().getState());
+  }
+
+  /**
+   * Returns the running workflow task again if it was started under {@code requestId}. It carries
+   * no queries, because it lacks the signals that were acknowledged since its start.
+   */
+  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> findWorkflowTask(
+      WorkflowTransaction update, String requestId) {
+    Decision decision = update.getDecision();
+    if (!hasWorkflowTask(decision, requestId)) {
+      return completedFuture(Optional.empty());
+    }
+    String namespaceId = update.getKey().namespaceId();
+    return buildWorkflowTask(
+        update, StartedWorkflowTask.fromState(namespaceId, decision.getState()), Map.of());
+  }
+
+  static boolean hasWorkflowTask(Decision decision, String requestId) {
+    PendingWorkflowTask task = decision.getRun().getWorkflowTask();
+    return task.getRequestId().equals(requestId)
+        && isCurrentVersion(decision, task.getStartTransitionId());
+  }
+
+  /** Returns the running activity again if it was started for the poll {@code claimId}. */
+  CompletableFuture<StartedTask> findActivity(WorkflowTransaction update, String claimId) {
+    List<PollActivityTaskQueueResponse> activities = findActivities(update.getDecision(), claimId);
+    if (activities.isEmpty()) {
+      return completedFuture(StartedTasks.NONE);
+    }
+    PollActivityTaskQueueResponse activity = activities.getFirst();
+    return MultiSiteSteps.isMultiSite(
+            update.getDecision().getContext().settings(), activity.getActivityType())
+        ? update
+            .getCommit()
+            .thenCompose(_ -> multiSiteDispatcher.redispatchAttempt(claimId, activity))
+        : completedFuture(StartedTasks.forActivity(claimId, activity));
+  }
+
+  /** Returns the running activities that were started under {@code requestId}. */
+  static List<PollActivityTaskQueueResponse> findActivities(Decision decision, String requestId) {
+    return decision.getRun().getActivitiesList().stream()
+        .filter(activity -> activity.getRequestId().equals(requestId))
+        .filter(activity -> isCurrentVersion(decision, activity.getStartTransitionId()))
+        .map(
+            activity ->
+                ActivityPollResponses.buildResponse(decision, activity.getScheduledEventId()))
+        .toList();
+  }
+
+  /** A start under an earlier version can be on a branch that loses later (R4). */
+  private static boolean isCurrentVersion(Decision decision, TransitionId startId) {
+    return startId.getFailoverVersion() == decision.getFailoverVersion();
+  }
+
+  private static List<DispatchableTask> listTasks(WorkflowTransaction update) {
+    Decision decision = update.getDecision();
+    List<DispatchableTask> tasks =
+        new ArrayList<>(
+            DispatchableTasks.getTasks(decision.getState(), decision.getFailoverVersion()));
+    tasks.sort(Comparator.comparingInt(TaskBacklog::getPriority));
+    return tasks;
+  }
+
+  /** Returns the queue to which {@code task} goes first. */
+  private static QueueKey selectQueue(WorkflowTransaction update, DispatchableTask task) {
+    QueueKey queue = QueueKey.forTask(update.getKey().namespaceId(), task);
+    return task.stickyQueue().isEmpty() ? queue.withVersion(selectVersion(update, task)) : queue;
+  }
+
+  private static String selectVersion(WorkflowTransaction update, DispatchableTask task) {
+    return VersionRouter.selectTarget(
+        update.getDecision(), task.type(), task.taskQueue(), task.versionDirective());
+  }
+
+  /** Starts nothing for a poller of another version. A sticky task moves to its normal queue. */
+  private static CompletableFuture<StartedTask> refusePoller(
+      WorkflowTransaction update, DispatchableTask task) {
+    if (!task.stickyQueue().isEmpty()) {
+      WorkflowTaskHandler.resetStickyQueue(update.getDecision(), "");
+    }
+    return update.getCommit().thenApply(_ -> StartedTasks.NONE);
+  }
+
+  private CompletableFuture<StartedTask> startTask(
+      WorkflowTransaction update, DispatchableTask task, Poller poller) {
+    if (!selectVersion(update, task).equals(poller.getVersionId())) {
+      return refusePoller(update, task);
+    }
+    Decision decision = update.getDecision();
+    String claimId = poller.getClaimId();
+    partition.getStepMetrics().recordTaskStart(update.getKey(), task);
+    if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {
+      Optional<PollActivityTaskQueueResponse> activity =
+          ActivityTaskHandler.startAttempt(
+              decision, task.scheduledEventId(), poller.getIdentity(), claimId);
+      if (activity.isPresent() && MultiSiteDispatcher.isMultiSite(update, task)) {
+        return update
+            .getCommit()
+            .thenCompose(_ -> multiSiteDispatcher.dispatchAttempt(claimId, activity.get()));
+      }
+      // Until it is serialized, the response shares its input with the workflow's state.
+      return update
+          .getCommit()
+          .thenApply(
+              _ ->
+                  activity
+                      .map(response -> StartedTasks.forActivity(claimId, response))
+                      .orElse(StartedTasks.NONE));
+    }
+    boolean isSticky = task.stickyQueue().equals(poller.getQueue().getName());
+    CompletableFuture<StartedTask> evictionTask =
+        isSticky ? null : cachePolicy.findEvictionTask(poller, update, decision.getRun());
+    return evictionTask != null
+        ? evictionTask
+        : wrapWorkflowTask(
+            claimId, startWorkflowTask(update, poller.getIdentity(), claimId, isSticky));
+  }
+
+  static CompletableFuture<StartedTask> wrapWorkflowTask(
+      String claimId, CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> task) {
+    return task.thenApply(
+        response ->
+            response.isPresent()
+                ? StartedTasks.forWorkflow(claimId, response.get())
+                : StartedTasks.NONE);
+  }
+
+  private CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> buildWorkflowTask(
+      WorkflowTransaction update,
+      StartedWorkflowTask task,
+      Map<String, WorkflowQuery> waitingQueries) {
+    PollWorkflowTaskQueueResponse.Builder response =
+        task.response().toBuilder().putAllQueries(waitingQueries);
+    if (!waitingQueries.isEmpty()) {
+      TaskToken token = TaskTokens.parseToken(response.getTaskToken());
+      response.setTaskToken(
+          TokenCodec.encodeToken(token.toBuilder().setCarriesQueries(true).build()));
+    }
+    return update
+        .getCommit()
+        .thenCompose(
+            snapshot ->
+                partition
+                    .getHistoryReader()
+                    .readTaskHistory(
+                        snapshot,
+                        task.firstEventId(),
+                        task.lastStoredEventId(),
+                        task.transientEvents()))
+        .thenApply(page -> Optional.of(page.buildTask(response)));
+  }
+}

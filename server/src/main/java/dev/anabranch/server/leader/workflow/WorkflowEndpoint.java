@@ -1,0 +1,169 @@
+package dev.anabranch.server.leader.workflow;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.MessageElements;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.server.leader.PartitionHost;
+import dev.anabranch.server.leader.matching.Matcher;
+import dev.anabranch.server.leader.matching.MatchingMethods;
+import dev.anabranch.server.leader.orphan.AncestorClient;
+import dev.anabranch.server.leader.request.RequestDurability;
+import dev.anabranch.server.leader.request.RequestPolicy;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Serves workflow calls and task starts on every partition that this node leads. */
+public final class WorkflowEndpoint {
+  /** Each node bounds its own clients' requests, but all nodes can call the same leader. */
+  private static final long MAX_LARGE_REQUEST_BYTES = 48 << 20;
+
+  private static final int MAX_SMALL_REQUEST_BYTES = 8 << 10;
+
+  private final AtomicLong largeRequestBytes = new AtomicLong();
+  private final AtomicLong largeLongPollBytes = new AtomicLong();
+  private final LeaderEndpoint<WorkflowLeader> endpoint;
+  private final NodeClock clock;
+  private final BranchVerifier branchVerifier;
+  private final StoredRequests storedRequests;
+
+  public WorkflowEndpoint(
+      PartitionHost partitionHost,
+      Matcher matcher,
+      NamespaceDirectory directory,
+      NodeRuntime runtime,
+      GroupRouter groupRouter,
+      Topology topology) {
+    branchVerifier = new BranchVerifier(groupRouter, directory);
+    storedRequests = new StoredRequests(topology.getLocalNode().site(), directory);
+    clock = runtime.getClock();
+    WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
+    var ancestors = new AncestorClient(topology, groupRouter, directory);
+    AtomicInteger waitingPartitionCount = new AtomicInteger();
+    runtime
+        .getMeterRegistry()
+        .gauge("anabranch.multisite.waiting.partitions", waitingPartitionCount);
+    endpoint =
+        partitionHost.attachService(
+            partition ->
+                WorkflowLeader.attachTo(
+                    partition,
+                    matcher,
+                    cachePolicy,
+                    directory,
+                    runtime,
+                    ancestors,
+                    waitingPartitionCount));
+    endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
+    endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
+    endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);
+    endpoint.register(BranchVerifier.VERIFY_BRANCH, BranchVerifier::verifyBranch);
+    ExecutionHandlers.registerHandlers(this);
+    WorkflowTaskHandlers.registerHandlers(this);
+    ActivityHandlers.registerHandlers(this);
+    register(WorkflowMethods.QUERY, (call, request) -> call.getQueries().runQuery(call, request));
+    register(
+        WorkflowMethods.COMPLETE_QUERY,
+        (call, request) -> call.getQueries().completeQueryTask(call, request));
+  }
+
+  /** Serves {@code method}. The handler runs on the partition's loop. Call it before the start. */
+  public <Q extends Message, R extends Message> void register(
+      WorkflowMethod<Q, R> method, BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
+    endpoint.register(
+        method.peerMethod(),
+        (leader, envelope) ->
+            admitCall(
+                leader, method, envelope, () -> serveCall(leader, method, envelope, handler)));
+  }
+
+  private CompletableFuture<WorkflowReply> admitCall(
+      WorkflowLeader leader,
+      WorkflowMethod<?, ?> method,
+      WorkflowCall envelope,
+      Supplier<CompletableFuture<WorkflowReply>> handler) {
+    long elementCount =
+        MessageElements.countRequestElements(method.requestParser(), envelope.getRequest());
+    long requestBytes =
+        envelope.getRequest().size() + elementCount * MessageElements.HEAP_BYTES_PER_ELEMENT;
+    boolean isLarge = requestBytes > MAX_SMALL_REQUEST_BYTES;
+    AtomicLong totalBytes = method.isLongPoll() ? largeLongPollBytes : largeRequestBytes;
+    if (isLarge) {
+      Errors.requireBelowLimit(
+          "bytes of requests at this node's partitions", totalBytes.get(), MAX_LARGE_REQUEST_BYTES);
+    }
+    CompletableFuture<WorkflowReply> response =
+        leader
+            .partition()
+            .getLoadQueue()
+            .submitCall(
+                new WorkflowKey(envelope.getNamespaceId(), envelope.getWorkflowId()),
+                method.kind() == CallKind.CLIENT_WRITE,
+                envelope.getTimeoutMillis(),
+                handler);
+    if (isLarge) {
+      totalBytes.addAndGet(requestBytes);
+      Futures.handleOutcome(response, (_, _) -> totalBytes.addAndGet(-requestBytes));
+    }
+    return response;
+  }
+
+  private <Q extends Message, R extends Message> CompletableFuture<WorkflowReply> serveCall(
+      WorkflowLeader leader,
+      WorkflowMethod<Q, R> method,
+      WorkflowCall envelope,
+      BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
+    Q request = method.parseRequest(envelope);
+    RequestPolicy policy = method.policySelector().apply(request);
+    boolean canTargetBeStranded = policy.canTargetBeStranded();
+    boolean isWrite = method.kind() == CallKind.CLIENT_WRITE;
+    if (isWrite && envelope.getIsServerCall()) {
+      // A job records the reply, and never repeats the call.
+      policy = policy.withDurability(RequestDurability.CONFIRMED);
+    }
+    LeaderCall call = new LeaderCall(leader, envelope, policy, clock);
+    Supplier<CompletableFuture<R>> operation =
+        () ->
+            envelope.getRequiresWritable()
+                ? leader
+                    .partition()
+                    .getWriteLease()
+                    .awaitWritable(envelope.getNamespaceId())
+                    .thenCompose(_ -> handler.apply(call, request))
+                : handler.apply(call, request);
+    CompletableFuture<R> response;
+    if (isWrite) {
+      response =
+          call.serveWrite(request, operation, () -> method.parseResponse(ByteString.EMPTY))
+              .exceptionallyCompose(failure -> storedRequests.checkRefusal(call, request, failure));
+    } else if (policy.durability() == RequestDurability.CONFIRMED) {
+      response = call.serveConfirmedRead(operation);
+    } else if (method.isTaskResult()) {
+      response = operation.get();
+    } else {
+      response =
+          operation
+              .get()
+              .exceptionallyCompose(
+                  failure ->
+                      canTargetBeStranded
+                          ? LagWindowErrors.explainReadFailure(call, failure)
+                          : CompletableFuture.failedFuture(failure))
+              .thenCompose(result -> branchVerifier.verifyResponse(call, result));
+    }
+    return response.thenCompose(call::buildReply).exceptionallyCompose(call::handleFailure);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.anabranch.server.leader.workflow;
+
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.leader.matching.Matcher;
+import dev.anabranch.server.leader.matching.TaskBacklog;
+import dev.anabranch.server.leader.orphan.AncestorClient;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.Partition;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The services that serve one partition's workflow calls during one leader session. */
+record WorkflowLeader(
+    Partition partition,
+    Matcher matcher,
+    TaskBacklog backlog,
+    MultiSiteDispatcher multiSiteDispatcher,
+    TaskStarter taskStarter,
+    QueryRegistry queries,
+    RefusalTable refusals)
+    implements GroupLeader {
+
+  static WorkflowLeader attachTo(
+      Partition partition,
+      Matcher matcher,
+      WorkerCachePolicy cachePolicy,
+      NamespaceDirectory directory,
+      NodeRuntime runtime,
+      AncestorClient ancestors,
+      AtomicInteger waitingPartitionCount) {
+    TaskBacklog backlog =
+        new TaskBacklog(
+            matcher,
+            partition.getSession(),
+            partition.getWriteLease(),
+            directory,
+            partition.getStepMetrics().getTaskQueues());
+    QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());
+    MultiSiteDispatcher dispatcher =
+        new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);
+    TaskStarter taskStarter =
+        new TaskStarter(
+            partition,
+            matcher,
+            queries,
+            cachePolicy,
+            new DispatchBarrier(partition, backlog),
+            new AncestorGate(partition, backlog, ancestors),
+            dispatcher);
+    partition.addStateListener(backlog);
+    partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
+    RefusalTable refusals = new RefusalTable(partition.getSession());
+    return new WorkflowLeader(
+        partition, matcher, backlog, dispatcher, taskStarter, queries, refusals);
+  }
+
+  @Override
+  public void close() {
+    backlog.close();
+    multiSiteDispatcher.close();
+    queries.failAllQueries();
+  }
+}

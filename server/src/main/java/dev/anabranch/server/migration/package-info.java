@@ -1,5 +1,0 @@
-/** Converts and checks the data and backups of earlier releases. */
-@NullMarked
-package dev.anabranch.server.migration;
-
-import org.jspecify.annotations.NullMarked;

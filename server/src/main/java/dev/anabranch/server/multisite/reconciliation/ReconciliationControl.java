@@ -1,0 +1,189 @@
+package dev.anabranch.server.multisite.reconciliation;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
+import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
+import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
+import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
+import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
+import dev.anabranch.protocol.reconciliation.LostChild;
+import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
+import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
+import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
+import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
+import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
+import dev.anabranch.protocol.reconciliation.WorkflowSteps;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Inspects and drives the reconciliation of any site's partitions, from any node. Thread-safe. */
+public final class ReconciliationControl {
+  private static final PeerMethod<ListRollbacksRequest, ListRollbacksResponse> LIST_ROLLBACKS =
+      createMethod("listRollbacks", ListRollbacksRequest.parser(), ListRollbacksResponse.parser());
+  private static final PeerMethod<ListRepeatedStepsRequest, ListRepeatedStepsResponse>
+      LIST_REPEATED_STEPS =
+          createMethod(
+              "listRepeatedSteps",
+              ListRepeatedStepsRequest.parser(),
+              ListRepeatedStepsResponse.parser());
+  private static final PeerMethod<ReadStepsRequest, WorkflowSteps> READ_STEPS =
+      createMethod("readSteps", ReadStepsRequest.parser(), WorkflowSteps.parser());
+  private static final PeerMethod<DescribeLostChildRequest, LostChild> DESCRIBE_LOST_CHILD =
+      createMethod("describeLostChild", DescribeLostChildRequest.parser(), LostChild.parser());
+  private static final PeerMethod<DescribeBranchesRequest, DescribeBranchesResponse>
+      DESCRIBE_BRANCHES =
+          createMethod(
+              "describeBranches",
+              DescribeBranchesRequest.parser(),
+              DescribeBranchesResponse.parser());
+  private static final PeerMethod<ReadBranchRequest, ReadBranchResponse> READ_BRANCH =
+      createMethod("readBranch", ReadBranchRequest.parser(), ReadBranchResponse.parser());
+  private static final PeerMethod<ReconciliationStatusRequest, ReconciliationStatus> GET_STATUS =
+      createMethod(
+          "getStatus", ReconciliationStatusRequest.parser(), ReconciliationStatus.parser());
+  private static final PeerMethod<ListLateSignalsRequest, ListLateSignalsResponse>
+      LIST_LATE_SIGNALS =
+          createMethod(
+              "listLateSignals", ListLateSignalsRequest.parser(), ListLateSignalsResponse.parser());
+
+  private static final PeerMethod<DeliverLateSignalRequest, DeliverLateSignalResponse>
+      DELIVER_LATE_SIGNAL =
+          createMethod(
+              "deliverLateSignal",
+              DeliverLateSignalRequest.parser(),
+              DeliverLateSignalResponse.parser());
+  private static final PeerMethod<RetryStepsRequest, RetryStepsResponse> RETRY_STEPS =
+      createMethod("retrySteps", RetryStepsRequest.parser(), RetryStepsResponse.parser());
+
+  private final GroupRouter router;
+  private final Topology topology;
+
+  public ReconciliationControl(GroupRouter router, Topology topology) {
+    this.router = router;
+    this.topology = topology;
+  }
+
+  /** Serves the calls of this class at partition leaders. */
+  public static <L extends GroupLeader> void registerMethods(
+      LeaderEndpoint<L> endpoint, Function<L, PartitionReconciliation> accessor) {
+    endpoint.register(
+        LIST_ROLLBACKS, (leader, request) -> accessor.apply(leader).listRollbacks(request));
+    endpoint.register(
+        DESCRIBE_BRANCHES, (leader, request) -> accessor.apply(leader).describeBranches(request));
+    endpoint.register(
+        LIST_REPEATED_STEPS,
+        (leader, request) -> accessor.apply(leader).listRepeatedSteps(request));
+    endpoint.register(
+        DESCRIBE_LOST_CHILD,
+        (leader, request) -> accessor.apply(leader).describeLostChild(request));
+    endpoint.register(READ_STEPS, (leader, request) -> accessor.apply(leader).readSteps(request));
+    endpoint.register(READ_BRANCH, (leader, request) -> accessor.apply(leader).readBranch(request));
+    endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
+    endpoint.register(
+        LIST_LATE_SIGNALS, (leader, request) -> accessor.apply(leader).listLateSignals(request));
+    endpoint.register(
+        DELIVER_LATE_SIGNAL,
+        (leader, request) -> accessor.apply(leader).deliverLateSignal(request));
+    endpoint.register(RETRY_STEPS, (leader, request) -> accessor.apply(leader).retrySteps(request));
+  }
+
+  /** Returns the next rollback records of one partition, with their present outcomes. */
+  public CompletableFuture<ListRollbacksResponse> listRollbacks(
+      String site, int partitionIndex, ListRollbacksRequest request, Duration timeout) {
+    GroupId group = GroupId.forPartition(partitionIndex);
+    return router.callLeader(site, group, LIST_ROLLBACKS, request, timeout);
+  }
+
+  /** Returns one page of the steps of a partition that ran, or may have run, more than once. */
+  public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(
+      String site, int partitionIndex, ListRepeatedStepsRequest request, Duration timeout) {
+    GroupId group = GroupId.forPartition(partitionIndex);
+    return router.callLeader(site, group, LIST_REPEATED_STEPS, request, timeout);
+  }
+
+  /** Returns the steps and the children of one workflow ID that {@code request} selects. */
+  public CompletableFuture<WorkflowSteps> readSteps(
+      String site, ReadStepsRequest request, Duration timeout) {
+    GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
+    return router.callLeader(site, group, READ_STEPS, request, timeout);
+  }
+
+  /** Returns the child of {@code request} with its steps. */
+  public CompletableFuture<LostChild> describeLostChild(
+      String site, DescribeLostChildRequest request, Duration timeout) {
+    GroupId group = getGroupId(request.getNamespaceId(), request.getChild().getWorkflowId());
+    return router.callLeader(site, group, DESCRIBE_LOST_CHILD, request, timeout);
+  }
+
+  /** Returns the history tree of a workflow ID. */
+  public CompletableFuture<DescribeBranchesResponse> describeBranches(
+      String site, DescribeBranchesRequest request, Duration timeout) {
+    GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
+    return router.callLeader(site, group, DESCRIBE_BRANCHES, request, timeout);
+  }
+
+  /** Returns one page of the events of any branch, over all its runs. */
+  public CompletableFuture<ReadBranchResponse> readBranch(
+      String site, ReadBranchRequest request, Duration timeout) {
+    GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
+    return router.callLeader(site, group, READ_BRANCH, request, timeout);
+  }
+
+  /** Counts the unfinished work of one partition. */
+  public CompletableFuture<ReconciliationStatus> getStatus(
+      String site, int partitionIndex, ReconciliationStatusRequest request, Duration timeout) {
+    GroupId group = GroupId.forPartition(partitionIndex);
+    return router.callLeader(site, group, GET_STATUS, request, timeout);
+  }
+
+  /** Returns one page of a partition's late signals, with their payloads. */
+  public CompletableFuture<ListLateSignalsResponse> listLateSignals(
+      String site, int partitionIndex, ListLateSignalsRequest request, Duration timeout) {
+    GroupId group = GroupId.forPartition(partitionIndex);
+    return router.callLeader(site, group, LIST_LATE_SIGNALS, request, timeout);
+  }
+
+  /** Delivers a late signal, by a reset if no run is open. {@code site} must be active. */
+  public CompletableFuture<DeliverLateSignalResponse> deliverLateSignal(
+      String site, DeliverLateSignalRequest request, Duration timeout) {
+    GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
+    return router.callLeader(site, group, DELIVER_LATE_SIGNAL, request, timeout);
+  }
+
+  /**
+   * Retries running attempts in one page of a partition's workflows. {@code site} must be active.
+   */
+  public CompletableFuture<RetryStepsResponse> retrySteps(
+      String site, int partitionIndex, RetryStepsRequest request, Duration timeout) {
+    GroupId group = GroupId.forPartition(partitionIndex);
+    return router.callLeader(site, group, RETRY_STEPS, request, timeout);
+  }
+
+  private GroupId getGroupId(String namespaceId, String workflowId) {
+    return new WorkflowKey(namespaceId, workflowId).getGroupId(topology.getPartitionCount());
+  }
+
+  private static <Q extends MessageLite, R extends MessageLite> PeerMethod<Q, R> createMethod(
+      String name, Parser<Q> requestParser, Parser<R> responseParser) {
+    return new PeerMethod<>(
+        "reconciliation." + name, TrafficClass.DATA, requestParser, responseParser);
+  }
+}

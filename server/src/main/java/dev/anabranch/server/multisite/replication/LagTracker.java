@@ -1,0 +1,88 @@
+package dev.anabranch.server.multisite.replication;
+
+import com.google.common.primitives.Longs;
+import dev.anabranch.protocol.replication.PeerProgress;
+import dev.anabranch.protocol.replication.Watermark;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures what one peer lacks of one log, for reports only. It stores the peer's progress, so that
+ * a later leader reports the same lag although it cannot reach the peer.
+ */
+final class LagTracker {
+  private final ReplicationSession session;
+  private final OriginLog log;
+  private final CommitTimes commitTimes;
+  private PeerProgress storedProgress;
+  private Watermark position;
+
+  LagTracker(ReplicationSession session, OriginLog log, String site) {
+    this.session = session;
+    this.log = log;
+    this.commitTimes = new CommitTimes(log.getCommitted().getSequence());
+    this.storedProgress =
+        log.getDescriptor().getPeerProgressList().stream()
+            .filter(progress -> progress.getSite().equals(site))
+            .findFirst()
+            .orElseGet(() -> PeerProgress.newBuilder().setSite(site).build());
+    this.position = storedProgress.getAcknowledged();
+  }
+
+  /** Returns the position that the peer last reported to this leader or to an earlier one. */
+  Watermark getPosition() {
+    return position;
+  }
+
+  void setPosition(Watermark newPosition) {
+    position = newPosition;
+    commitTimes.discardThrough(position.getSequence());
+  }
+
+  void recordCommit() {
+    commitTimes.recordCommit(log.getCommitted().getSequence(), session.getMonotonicNanos());
+  }
+
+  /** Returns the age of the oldest entry that the peer lacks, if this leader committed it. */
+  OptionalLong findLagNanos() {
+    OptionalLong commitNanos = commitTimes.findCommitNanos(position.getSequence() + 1);
+    return commitNanos.isPresent()
+        ? OptionalLong.of(session.getMonotonicNanos() - commitNanos.getAsLong())
+        : commitNanos;
+  }
+
+  /** Returns the age of the oldest committed entry that the peer lacks, or an upper bound. */
+  long getLagMillis() {
+    if (!isBehind()) {
+      return 0;
+    }
+    OptionalLong lagNanos = findLagNanos();
+    if (lagNanos.isPresent()) {
+      return TimeUnit.NANOSECONDS.toMillis(lagNanos.getAsLong());
+    }
+    boolean hasRegressed = position.getSequence() < storedProgress.getAcknowledged().getSequence();
+    long sinceMillis =
+        Longs.max(
+            hasRegressed ? 0 : storedProgress.getNextCommitMillis(),
+            position.getCompleteThroughMillis(),
+            log.getDescriptor().getActivation().getActivationTimeMillis());
+    return Math.max(0, session.getWallClockMillis() - sinceMillis);
+  }
+
+  /** Stages the peer's progress if it has changed. */
+  void storeProgress() {
+    boolean hasMoved = position.getSequence() != storedProgress.getAcknowledged().getSequence();
+    if (hasMoved || (isBehind() && storedProgress.getNextCommitMillis() == 0)) {
+      storedProgress =
+          storedProgress.toBuilder()
+              .setAcknowledged(position)
+              .setNextCommitMillis(isBehind() ? session.getWallClockMillis() - getLagMillis() : 0)
+              .build();
+      log.setPeerProgress(storedProgress);
+    }
+  }
+
+  boolean isBehind() {
+    return position.getSequence() < log.getCommitted().getSequence();
+  }
+}

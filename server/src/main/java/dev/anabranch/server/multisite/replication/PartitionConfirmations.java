@@ -1,0 +1,101 @@
+package dev.anabranch.server.multisite.replication;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.activity.MultiSiteSteps;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.NamespaceSites;
+import dev.anabranch.server.partition.Confirmations;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Derives confirmations from the namespace's sites and from what its peers have reported. */
+final class PartitionConfirmations implements Confirmations {
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final PeerSites peers;
+  private final ConfirmationTracker tracker;
+
+  PartitionConfirmations(
+      ReplicationSession session, OriginLogs logs, PeerSites peers, ConfirmationTracker tracker) {
+    this.session = session;
+    this.logs = logs;
+    this.peers = peers;
+    this.tracker = tracker;
+  }
+
+  @Override
+  public boolean hasMultiSiteDurability(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null && MultiSiteSteps.coversEveryWrite(namespace.getSettings());
+  }
+
+  @Override
+  public boolean hasMultiSiteSteps(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null && MultiSiteSteps.isEnabled(namespace.getSettings());
+  }
+
+  @Override
+  public boolean canConfirmWrites(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    OriginLog log = logs.findLatestLog(namespaceId);
+    if (namespace == null || log == null) {
+      return false;
+    }
+    List<String> currentPeers =
+        peers.listPeers(namespaceId).stream()
+            .filter(peer -> peer.isCurrent(log))
+            .map(PeerSite::getSite)
+            .toList();
+    return SiteQuorums.isConfirmationQuorum(
+        namespace, site -> site.equals(session.getLocalSite()) || currentPeers.contains(site));
+  }
+
+  @Override
+  public boolean hasConfirmationQuorum(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null
+        && !namespace.getDeclarationPending()
+        && NamespaceSites.hasStandby(namespace)
+        && SiteQuorums.isConfirmationQuorum(
+            namespace, NamespaceSites.listAttachedSites(namespace)::contains);
+  }
+
+  @Override
+  public boolean isStoredAtAllSites(String namespaceId, TransitionId id) {
+    OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
+    return log != null && peers.getCommonPosition(log).getSequence() >= id.getOriginSequence();
+  }
+
+  @Override
+  public boolean isConfirmed(String namespaceId, TransitionId id) {
+    return tracker.isConfirmed(namespaceId, id);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitConfirmed(
+      String namespaceId, TransitionId id, Duration timeout) {
+    peers.expediteShipping(namespaceId, id);
+    return tracker.awaitConfirmed(namespaceId, id, timeout);
+  }
+
+  @Override
+  public void prioritizeShipping(String namespaceId, CompletableFuture<?> wait) {
+    peers.getPriority().addWait(namespaceId, wait);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCurrentStandby(String namespaceId, Duration timeout) {
+    return tracker.awaitReport(
+        () -> !confirmsControlOperations(namespaceId) || canConfirmWrites(namespaceId),
+        timeout,
+        () ->
+            new ApiException(
+                Code.UNAVAILABLE,
+                "This request needs a second site, and no standby site is within %d s of the active one. This attempt had no effect."
+                    .formatted(MAX_CONFIRMATION_LAG.toSeconds())));
+  }
+}

@@ -1,0 +1,256 @@
+package dev.anabranch.server.multisite.replication.standby;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.PurgedHistory;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.multisite.replication.SnapshotCursor;
+import dev.anabranch.server.multisite.replication.TransitionSink.NamespaceSnapshotPage;
+import dev.anabranch.server.partition.LateSignals;
+import dev.anabranch.server.partition.PendingInputs;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of a namespace's transitions in key order, in which parents precede children. The
+ * transition at a purge boundary carries what remains of the transitions before it, on any branch.
+ *
+ * <p>A branch that forks before the boundary follows in a second pass over its workflow. In key
+ * order it could displace the winning branch at the receiver, which would record a rollback of
+ * transitions that it has never had.
+ */
+final class NamespaceSnapshotReader {
+  private static final int PAGE_SIZE = 2048;
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int PAGE_COST = 256;
+
+  /** About 300,000 input IDs. With its state, a boundary must fit in one frame. */
+  private static final int MAX_INPUT_BYTES = 16 << 20;
+
+  /** More would not fit in a frame. The transfer continues when re-injection has reduced them. */
+  private static final int MAX_PENDING_INPUT_BYTES = 64 << 20;
+
+  private final KeyValueReader reader;
+  private final SnapshotCursor cursor;
+  private final List<Transition> transitions = new ArrayList<>();
+  private final List<String> workflowIds = new ArrayList<>();
+  private final List<String> reclaimedWorkflowIds = new ArrayList<>();
+  private WorkflowHead head = WorkflowHead.getDefaultInstance();
+  private @Nullable SnapshotCursor nextCursor;
+  private TransitionId deferredId;
+  private int rowCount;
+  private long byteCount;
+
+  private NamespaceSnapshotReader(KeyValueReader reader, SnapshotCursor cursor) {
+    this.reader = reader;
+    this.cursor = cursor;
+    this.deferredId = cursor.deferredId();
+  }
+
+  static CompletableFuture<NamespaceSnapshotPage> readPage(
+      WorkflowStore store, String namespaceId, SnapshotCursor cursor, boolean isIncremental) {
+    return store
+        .getPacer()
+        .acquirePermit(PAGE_COST)
+        // A purge boundary that was staged before the snapshot began must be visible to all its
+        // pages.
+        .thenCompose(_ -> store.getSession().awaitCommit())
+        .thenCompose(
+            _ ->
+                store
+                    .getSession()
+                    .readBulk(
+                        reader ->
+                            new NamespaceSnapshotReader(reader, cursor)
+                                .scanRows(namespaceId, isIncremental)));
+  }
+
+  private NamespaceSnapshotPage scanRows(String namespaceId, boolean isIncremental) {
+    WorkflowKey first = new WorkflowKey(namespaceId, cursor.workflowId());
+    if (isIncremental) {
+      KeyBuilder prefix = PartitionTable.CHANGED_WORKFLOW.startKey().addString(namespaceId);
+      KeyBuilder start =
+          cursor.isNamespaceStart() ? prefix : PartitionTable.CHANGED_WORKFLOW.startKey(first);
+      reader.scan(
+          start.build(),
+          prefix.buildPrefixEnd(),
+          (key, _) -> addChangedWorkflow(WorkflowKey.parseKey(key)));
+    } else {
+      KeyBuilder prefix = PartitionTable.TRANSITION.startKey().addString(namespaceId);
+      byte[] startKey =
+          cursor.isNamespaceStart()
+              ? prefix.build()
+              : WorkflowRows.getTransitionKey(first, cursor.transitionId());
+      reader.scan(startKey, prefix.buildPrefixEnd(), this::addRow);
+    }
+    if (nextCursor == null && hasDeferredRows()) {
+      nextCursor =
+          new SnapshotCursor(
+              getLastWorkflowId(), deferredId, TransitionIds.NONE, /* isSecondPass= */ true);
+    }
+    return new NamespaceSnapshotPage(transitions, workflowIds, reclaimedWorkflowIds, nextCursor);
+  }
+
+  private boolean hasDeferredRows() {
+    return !TransitionIds.isNone(deferredId);
+  }
+
+  private String getLastWorkflowId() {
+    return workflowIds.isEmpty() ? cursor.workflowId() : workflowIds.getLast();
+  }
+
+  private boolean isSecondPass(WorkflowKey key) {
+    return cursor.isSecondPass() && key.workflowId().equals(cursor.workflowId());
+  }
+
+  private boolean isPageFull() {
+    return rowCount >= PAGE_SIZE || byteCount >= PAGE_BYTES;
+  }
+
+  /** Returns whether to continue. */
+  private boolean addChangedWorkflow(WorkflowKey key) {
+    if (isPageFull()) {
+      nextCursor = new SnapshotCursor(key.workflowId(), TransitionIds.NONE);
+      return false;
+    }
+    TransitionId firstId =
+        key.workflowId().equals(cursor.workflowId()) ? cursor.transitionId() : TransitionIds.NONE;
+    int previousRowCount = rowCount;
+    reader.scan(
+        WorkflowRows.getTransitionKey(key, firstId),
+        PartitionTable.TRANSITION.startKey(key).buildPrefixEnd(),
+        this::addRow);
+    if (rowCount == previousRowCount && TransitionIds.isNone(firstId)) {
+      reclaimedWorkflowIds.add(key.workflowId());
+      rowCount++;
+    }
+    return nextCursor == null && !hasDeferredRows();
+  }
+
+  /** Returns whether to continue. */
+  private boolean addRow(byte[] rowKey, byte[] value) {
+    WorkflowKey key = WorkflowKey.parseKey(rowKey);
+    if (hasDeferredRows() && !key.workflowId().equals(getLastWorkflowId())) {
+      return false;
+    }
+    Transition transition = StoredRows.parseRow(Transition.parser(), value);
+    if (isPageFull()) {
+      nextCursor =
+          new SnapshotCursor(key.workflowId(), transition.getId(), deferredId, isSecondPass(key));
+      return false;
+    }
+    rowCount++;
+    byteCount += value.length;
+    addTransition(key, transition);
+    return true;
+  }
+
+  private void addTransition(WorkflowKey key, Transition transition) {
+    WorkflowRows rows = new WorkflowRows(reader, key);
+    if (workflowIds.isEmpty() || !key.workflowId().equals(workflowIds.getLast())) {
+      workflowIds.add(key.workflowId());
+      head = Objects.requireNonNull(rows.findHead(), "a stored transition has no head row");
+    }
+    int order = TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId());
+    if (order > 0 && !head.getOtherBoundaryIdsList().contains(transition.getId())) {
+      if (!isSecondPass(key) && forksBeforeBoundary(transition.getId())) {
+        deferredId = hasDeferredRows() ? deferredId : transition.getId();
+      } else if (!isPartlyPurged(transition.getId())) {
+        transitions.add(transition);
+      }
+    } else if (order >= 0) {
+      Transition.Builder boundary =
+          transition.toBuilder()
+              .setPurgedHistory(readPurgedHistory(key, rows, transition.getId()).toByteString());
+      byteCount += boundary.getPurgedHistory().size();
+      transitions.add(
+          (head.hasGcWatermarkId() ? boundary.setGcWatermarkId(head.getGcWatermarkId()) : boundary)
+              .build());
+    }
+  }
+
+  /**
+   * Returns whether {@code id} is later than every boundary, on a losing branch without the main
+   * one.
+   */
+  private boolean forksBeforeBoundary(TransitionId id) {
+    if (!head.hasPurgeBoundaryId()) {
+      return false;
+    }
+    HistoryTree tree = new HistoryTree(head.getSegmentsList());
+    return !tree.getWinningBranch().contains(id)
+        && tree.contains(id)
+        && !tree.getBranch(id).contains(head.getPurgeBoundaryId())
+        && !isPartlyPurged(id);
+  }
+
+  /** A losing boundary follows such a transition, and carries its ID. */
+  private boolean isPartlyPurged(TransitionId id) {
+    return head.getOtherBoundaryIdsList().stream()
+            .anyMatch(boundaryId -> TransitionIds.isAfter(boundaryId, id))
+        && !new HistoryTree(head.getSegmentsList()).getWinningBranch().contains(id);
+  }
+
+  private PurgedHistory readPurgedHistory(
+      WorkflowKey key, WorkflowRows rows, TransitionId boundaryId) {
+    HistoryTree tree = new HistoryTree(head.getSegmentsList()).truncateAfter(boundaryId);
+    PurgedHistory.Builder purged =
+        PurgedHistory.newBuilder()
+            .addAllSegments(tree.getSegments())
+            .setState(rows.readLatestCheckpoint(tree.getWinningBranch()))
+            .addAllInputs(rows.readInputsBefore(boundaryId, MAX_INPUT_BYTES))
+            .addAllPendingInputs(readPendingInputsBefore(key, boundaryId));
+    LateSignals.scanSignals(
+        rows,
+        tree.getWinningBranch(),
+        (signal, occurrence) -> {
+          purged
+              .addLateSignals(signal)
+              .addInputsBuilder()
+              .setInputId(signal.getReceipt().getInputId())
+              .setOccurrence(occurrence);
+          return true;
+        });
+    return purged.build();
+  }
+
+  private List<WorkflowInput> readPendingInputsBefore(WorkflowKey key, TransitionId boundaryId) {
+    List<WorkflowInput> inputs = new ArrayList<>();
+    long inputBytes = 0;
+    boolean hasMore = head.getReconciling();
+    while (hasMore) {
+      PendingInputs.Page page =
+          PendingInputs.readPage(reader, key, inputs.isEmpty() ? null : inputs.getLast());
+      for (WorkflowInput input : page.inputs()) {
+        if (TransitionIds.isAfter(input.getReceipt().getOriginId(), boundaryId)) {
+          return inputs;
+        }
+        inputs.add(input);
+        inputBytes += input.getSerializedSize();
+      }
+      if (inputBytes > MAX_PENDING_INPUT_BYTES) {
+        throw new ApiException(
+            Code.UNAVAILABLE,
+            "Workflow %s has over %d bytes of inputs that await re-injection."
+                .formatted(key, MAX_PENDING_INPUT_BYTES));
+      }
+      hasMore = !page.isLast();
+    }
+    return inputs;
+  }
+}

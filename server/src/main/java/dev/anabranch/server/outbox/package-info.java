@@ -1,7 +1,0 @@
-/**
- * Delivers the messages between workflows: child starts and results, external signals and cancels.
- */
-@NullMarked
-package dev.anabranch.server.outbox;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,51 @@
+package dev.anabranch.server.partition.cache;
+
+import dev.anabranch.cluster.storage.KeyValueReader;
+import org.jspecify.annotations.Nullable;
+
+/** Aborts a query before it parses values beyond a total size. Confined to the query's thread. */
+final class SizeLimitedReader implements KeyValueReader {
+  private final KeyValueReader base;
+  private long remainingBytes;
+
+  /** The query has read more than {@code limitBytes}. */
+  static final class LimitExceededException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  SizeLimitedReader(KeyValueReader base, long limitBytes) {
+    this.base = base;
+    this.remainingBytes = limitBytes;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = base.get(key);
+    countBytes(value == null ? 0 : value.length);
+    return value;
+  }
+
+  @Override
+  public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+    base.scan(startKey, endKey, wrapVisitor(visitor));
+  }
+
+  @Override
+  public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+    base.scanReverse(startKey, endKey, wrapVisitor(visitor));
+  }
+
+  private SliceVisitor wrapVisitor(RowVisitor visitor) {
+    return (key, bytes, offset, length) -> {
+      countBytes(length);
+      return visitor.visitSlice(key, bytes, offset, length);
+    };
+  }
+
+  private void countBytes(int byteCount) {
+    remainingBytes -= byteCount;
+    if (remainingBytes < 0) {
+      throw new LimitExceededException();
+    }
+  }
+}

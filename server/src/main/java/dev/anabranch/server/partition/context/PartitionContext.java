@@ -1,0 +1,170 @@
+package dev.anabranch.server.partition.context;
+
+import dev.anabranch.cluster.runtime.MemoryBudget;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.metrics.RollbackCounters;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What the partitions of one node share. Thread-safe. */
+public final class PartitionContext {
+  /** A workflow's entry holds the results that it can salvage. One run's history has no more. */
+  public static final int MAX_SALVAGEABLE_BYTES = 50 << 20;
+
+  private static final long MAX_QUERIED_STATE_BYTES = 96 << 20;
+  private static final int MAX_LOAD_COUNT = 96;
+
+  /** The remaining loads are for steps in progress, which never queue behind new work. */
+  private static final int MAX_NEW_WORK_LOAD_COUNT = 24;
+
+  private static final int MAX_HISTORY_READ_COUNT = 48;
+
+  private static final long MIN_CACHE_EXCESS_BYTES = 2 << 20;
+  private static final int MAX_REPORT_COUNT = 3;
+
+  private final NodeRuntime runtime;
+  private final NamespaceDirectory directory;
+  private final PartitionOptions options;
+  private final DiskCacheDirectory diskCacheDirectory;
+  private final PartitionMetrics metrics;
+  private final StepMetrics stepMetrics;
+  private final RollbackCounters rollbackCounters;
+  private final PacingBudget pacingBudget;
+  private final MemoryBudget loadBudget =
+      new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget newWorkBudget =
+      new MemoryBudget(MAX_NEW_WORK_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget largeLoadBudget;
+  private final MemoryBudget backgroundLoadBudget;
+  private final MemoryBudget cacheExcessBudget;
+  private final MemoryBudget queryBudget;
+  private final MemoryBudget historyBudget;
+  private final MemoryBudget reportBudget =
+      new MemoryBudget(MAX_REPORT_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget resetBudget;
+  private final MemoryBudget switchBudget =
+      new MemoryBudget(PartitionContext.MAX_SALVAGEABLE_BYTES);
+  private final MemoryBudget rebuildBudget;
+  private final AtomicInteger sessionCount = new AtomicInteger();
+
+  public PartitionContext(
+      NodeRuntime runtime,
+      NamespaceDirectory directory,
+      PartitionOptions options,
+      DiskCacheDirectory diskCacheDirectory) {
+    this.runtime = runtime;
+    this.directory = directory;
+    this.options = options;
+    this.cacheExcessBudget =
+        new MemoryBudget(Math.max(MIN_CACHE_EXCESS_BYTES, options.cacheBytes() / 2));
+    this.largeLoadBudget = new MemoryBudget(options.largeWorkBytes());
+    this.backgroundLoadBudget = new MemoryBudget(options.largeWorkBytes());
+    this.rollbackCounters = new RollbackCounters(runtime.getMeterRegistry(), directory);
+    this.resetBudget = new MemoryBudget(options.largeWorkBytes());
+    this.rebuildBudget = new MemoryBudget(options.largeWorkBytes());
+    this.queryBudget = new MemoryBudget(getMaxQueriedBytes());
+    this.historyBudget =
+        new MemoryBudget(
+            Math.min(
+                MAX_HISTORY_READ_COUNT * ReadLimiter.ESTIMATED_READ_BYTES,
+                options.largeWorkBytes() * 3 / 4));
+    this.diskCacheDirectory = diskCacheDirectory;
+    this.metrics = new PartitionMetrics(runtime.getMeterRegistry());
+    this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory);
+    this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
+    runtime.getMeterRegistry().gauge("anabranch.pacing.rate", pacingBudget, PacingBudget::getRate);
+  }
+
+  public NodeRuntime getRuntime() {
+    return runtime;
+  }
+
+  public NamespaceDirectory getDirectory() {
+    return directory;
+  }
+
+  public PartitionOptions getOptions() {
+    return options;
+  }
+
+  public PartitionMetrics getMetrics() {
+    return metrics;
+  }
+
+  public long getWallClockMillis() {
+    return runtime.getClock().getWallClockMillis();
+  }
+
+  public DiskCacheDirectory getDiskCacheDirectory() {
+    return diskCacheDirectory;
+  }
+
+  public StepMetrics getStepMetrics() {
+    return stepMetrics;
+  }
+
+  public RollbackCounters.Counters getRollbackCounters(WorkflowKey key) {
+    return rollbackCounters.getCounters(key.namespaceId());
+  }
+
+  public MemoryBudget getLoadBudget() {
+    return loadBudget;
+  }
+
+  public MemoryBudget getNewWorkBudget() {
+    return newWorkBudget;
+  }
+
+  public MemoryBudget getLargeLoadBudget() {
+    return largeLoadBudget;
+  }
+
+  public MemoryBudget getBackgroundLoadBudget() {
+    return backgroundLoadBudget;
+  }
+
+  public MemoryBudget getCacheExcessBudget() {
+    return cacheExcessBudget;
+  }
+
+  public long getMaxQueriedBytes() {
+    return Math.min(MAX_QUERIED_STATE_BYTES, options.largeWorkBytes() * 3 / 2);
+  }
+
+  public MemoryBudget getQueryBudget() {
+    return queryBudget;
+  }
+
+  public MemoryBudget getHistoryBudget() {
+    return historyBudget;
+  }
+
+  public MemoryBudget getReportBudget() {
+    return reportBudget;
+  }
+
+  public MemoryBudget getResetBudget() {
+    return resetBudget;
+  }
+
+  public MemoryBudget getSwitchBudget() {
+    return switchBudget;
+  }
+
+  public MemoryBudget getRebuildBudget() {
+    return rebuildBudget;
+  }
+
+  public PacingBudget getPacingBudget() {
+    return pacingBudget;
+  }
+
+  public void addSessions(int count) {
+    sessionCount.addAndGet(count);
+  }
+
+  public long getCacheBytesPerSession() {
+    return options.cacheBytes() / Math.max(1, sessionCount.get());
+  }
+}

@@ -1,0 +1,142 @@
+package dev.anabranch.server.partition.retention;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.RunFate;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.partition.RunRecords;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.entry.WorkflowSnapshot;
+import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Plans the purge of a deletion without reading the runs that remain after the oldest one. It
+ * follows the winning branch from the purge boundary: the transition that supersedes a run starts
+ * the next one.
+ *
+ * <p>It finds no row of a losing branch or before the boundary, and no successor of a run that was
+ * current when it was deleted. In these cases there is no plan, and the purge reads all run rows.
+ */
+final class OldestRunScan {
+  private static final int RUN_COST = 1;
+
+  private final WorkflowStore store;
+  private final WorkflowKey key;
+  private final WorkflowSnapshot snapshot;
+  private final Branch winner;
+  private final Branch settledBranch;
+  private final PurgeCandidates candidates;
+
+  /** The runs of the request's deletion whose rows have not been read. */
+  private final Set<String> unreadRunIds = new HashSet<>();
+
+  private TransitionId nextStartId = TransitionIds.NONE;
+
+  private enum Progress {
+    CONTINUES,
+    COMPLETE,
+    NEEDS_ALL_RUNS
+  }
+
+  OldestRunScan(WorkflowStore store, WorkflowSnapshot snapshot, TransitionId settledId) {
+    this.store = store;
+    this.key = snapshot.key();
+    this.snapshot = snapshot;
+    this.winner = snapshot.getBranch();
+    this.settledBranch = winner.truncateAfter(settledId);
+    this.candidates = new PurgeCandidates(snapshot, settledId);
+  }
+
+  /** Call it once, after the transitions of the snapshot have committed. */
+  CompletableFuture<Optional<PurgePlan>> findPlan(TransitionId requestId) {
+    return store
+        .getSession()
+        .read(reader -> readRequest(reader, requestId))
+        .thenCompose(this::continueScan);
+  }
+
+  private Progress readRequest(KeyValueReader reader, TransitionId requestId) {
+    TransitionId boundaryId = snapshot.purgeBoundaryId();
+    byte[] firstKey = PartitionTable.TRANSITION.startKey(key).build();
+    if (!winner.contains(requestId)
+        || !TransitionIds.isAfter(requestId, boundaryId)
+        || !RowSweep.readKeys(reader, firstKey, WorkflowRows.getTransitionKey(key, boundaryId), 1)
+            .isEmpty()) {
+      return Progress.NEEDS_ALL_RUNS;
+    }
+    Transition request = new WorkflowRows(reader, key).findTransition(requestId);
+    if (request != null) {
+      unreadRunIds.addAll(Transitions.getDeletedRunIds(request));
+    }
+    nextStartId =
+        TransitionIds.isNone(boundaryId) ? winner.ranges().getFirst().getFirstId() : boundaryId;
+    return unreadRunIds.isEmpty() ? Progress.NEEDS_ALL_RUNS : Progress.CONTINUES;
+  }
+
+  private CompletableFuture<Optional<PurgePlan>> continueScan(Progress progress) {
+    return switch (progress) {
+      case CONTINUES ->
+          store
+              .getPacer()
+              .acquirePermit(RUN_COST)
+              .thenCompose(_ -> store.readRows(key, this::readNextRun))
+              .thenCompose(this::continueScan);
+      case COMPLETE ->
+          completedFuture(
+              Optional.of(candidates.createPlan()).filter(plan -> !purgesLosingBranch(plan)));
+      case NEEDS_ALL_RUNS -> completedFuture(Optional.empty());
+    };
+  }
+
+  private Progress readNextRun(WorkflowRows rows) {
+    Transition start = winner.contains(nextStartId) ? rows.findTransition(nextStartId) : null;
+    List<TransitionRecord> runStarts =
+        start == null
+            ? List.of()
+            : start.getRecordsList().stream().filter(TransitionRecord::hasRunStarted).toList();
+    if (runStarts.size() != 1) {
+      return Progress.NEEDS_ALL_RUNS;
+    }
+    String runId = runStarts.getFirst().getRunStarted().getRunId();
+    List<RunRecord> records = rows.readRunRecords(runId);
+    List<RunRecord> superseded =
+        RunRecords.filterRecords(records, RunFate.RUN_FATE_SUPERSEDED, winner);
+    boolean isCurrent = nextStartId.equals(snapshot.state().getRun().getFirstTransitionId());
+    if (!isCurrent
+        && (superseded.size() != 1
+            || !nextStartId.equals(superseded.getFirst().getRun().getFirstTransitionId()))) {
+      return Progress.NEEDS_ALL_RUNS;
+    }
+    candidates.addRun(records);
+    unreadRunIds.remove(runId);
+    if (isCurrent
+        || RunRecords.filterRecords(records, RunFate.RUN_FATE_DELETED, settledBranch).isEmpty()) {
+      unreadRunIds.stream().sorted().map(rows::readRunRecords).forEach(candidates::addRun);
+      return Progress.COMPLETE;
+    }
+    nextStartId = superseded.getFirst().getTransitionId();
+    return Progress.CONTINUES;
+  }
+
+  private boolean purgesLosingBranch(PurgePlan plan) {
+    return snapshot.tree().getLosingBranches().stream()
+        .anyMatch(
+            loser ->
+                !TransitionIds.isAfter(snapshot.purgeBoundaryId(), loser.getTipId())
+                    && !TransitionIds.isAfter(loser.findForkPoint(winner), plan.boundaryId()));
+  }
+}

@@ -1,0 +1,5 @@
+/** Deletes closed runs when their retention ends, and frees the rows of deleted runs. */
+@NullMarked
+package dev.anabranch.server.partition.retention;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Deletes closed runs when their retention ends, and frees the rows of deleted runs. */
-@NullMarked
-package dev.anabranch.server.retention;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Temporal's schedules: jobs that start workflows at calendar times and at intervals. */
-@NullMarked
-package dev.anabranch.server.schedule;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,6 +1,0 @@
-package dev.anabranch.server.security;
-
-import java.time.Instant;
-
-/** A verified API key or token. */
-record Credential(Principal principal, Instant expiryTime) {}

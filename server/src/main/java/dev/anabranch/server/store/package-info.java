@@ -1,5 +1,0 @@
-/** The keys and rows that a partition stores for a workflow. */
-@NullMarked
-package dev.anabranch.server.store;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Temporal's worker deployment calls. The directory stores what they change. */
-@NullMarked
-package dev.anabranch.server.versioning;
-
-import org.jspecify.annotations.NullMarked;

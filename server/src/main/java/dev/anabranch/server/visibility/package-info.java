@@ -1,8 +1,0 @@
-/**
- * Lists and counts runs. Each partition indexes its runs in the commits that change them, and a
- * query merges the answers of all partitions of the site.
- */
-@NullMarked
-package dev.anabranch.server.visibility;
-
-import org.jspecify.annotations.NullMarked;

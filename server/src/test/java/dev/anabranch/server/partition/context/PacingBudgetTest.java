@@ -1,0 +1,162 @@
+package dev.anabranch.server.partition.context;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.runtime.NodeClock;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class PacingBudgetTest {
+  private static final Duration WINDOW = Duration.ofMillis(100);
+  private static final Duration STEADY_LATENCY = Duration.ofMillis(2);
+
+  private long nowNanos;
+  private final PacingBudget budget =
+      new PacingBudget(
+          new NodeClock() {
+            @Override
+            public long getMonotonicNanos() {
+              return nowNanos;
+            }
+
+            @Override
+            public long getWallClockMillis() {
+              throw new UnsupportedOperationException("pacing must not depend on the wall clock");
+            }
+          },
+          1);
+
+  @Test
+  void reservationsAreSpacedByTheRate() {
+    int oneSecondCost = (int) budget.getRate();
+
+    assertThat(budget.reserveCost(oneSecondCost)).isZero();
+    assertThat(budget.reserveCost(1)).isEqualTo(Duration.ofSeconds(1).toNanos());
+  }
+
+  @Test
+  void permitsOfOneTickStartTogether() {
+    budget.reserveCost((int) budget.getRate());
+
+    assertThat(budget.reserveCost(1)).isEqualTo(budget.reserveCost(1));
+  }
+
+  @Test
+  void oneLongPauseAmongSteadyCommitsDoesNotLowerTheRate() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    for (int index = 0; index < 20; index++) {
+      budget.recordLiveCommit(nowNanos - STEADY_LATENCY.toNanos());
+    }
+    runWindows(1, STEADY_LATENCY.multipliedBy(100), true);
+
+    assertThat(budget.getRate()).isGreaterThanOrEqualTo(initialRate);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rate follows the geometric mean of the latency, and not its tail",
+      withExceptions = AssertionError.class)
+  void rateFallsWhileLiveP99LatencyIsTenTimesItsSteadyValue() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    for (int window = 0; window < 20; window++) {
+      for (int index = 0; index < 19; index++) {
+        budget.recordLiveCommit(nowNanos - STEADY_LATENCY.toNanos());
+      }
+      runWindows(1, STEADY_LATENCY.multipliedBy(10), true);
+    }
+
+    assertThat(budget.getRate()).isLessThan(initialRate);
+  }
+
+  @Test
+  void rateRisesWhileLiveLatencyIsSteady() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(10, STEADY_LATENCY, true);
+
+    assertThat(budget.getRate()).isGreaterThan(3 * initialRate);
+  }
+
+  @Test
+  void sameLatencyRaisesALowRateAndLowersAHighRate() {
+    Duration sharedLatency = Duration.ofNanos(3_400_000);
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(20, sharedLatency, true);
+    double lowRate = budget.getRate();
+    runWindows(20, STEADY_LATENCY, true);
+    double highRate = budget.getRate();
+
+    runWindows(20, sharedLatency, true);
+
+    assertThat(lowRate).isGreaterThan(initialRate);
+    assertThat(budget.getRate()).isStrictlyBetween(lowRate, highRate);
+  }
+
+  @Test
+  void rateFallsToAPositiveMinimumWhileLiveLatencyIsHighAndThenRecovers() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(50, STEADY_LATENCY.multipliedBy(3), true);
+    assertThat(budget.getRate()).isStrictlyBetween(initialRate / 10, initialRate / 2);
+
+    runWindows(20, STEADY_LATENCY, true);
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
+  }
+
+  @Test
+  void latencyThatStaysHighAtTheMinimumRateStopsLimitingIt() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(300, STEADY_LATENCY.multipliedBy(3), true);
+
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
+  }
+
+  @Test
+  void latencyWithoutBackgroundWorkBecomesTheBaseline() {
+    runWindows(10, STEADY_LATENCY, false);
+    runWindows(100, STEADY_LATENCY.multipliedBy(3), false);
+    double initialRate = budget.getRate();
+    runWindows(10, STEADY_LATENCY.multipliedBy(3), true);
+
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
+  }
+
+  @Test
+  void gapsInABacklogDoNotRaiseTheBaseline() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    for (int gap = 0; gap < 10; gap++) {
+      runWindows(1, STEADY_LATENCY.multipliedBy(4), true);
+      runWindows(5, STEADY_LATENCY.multipliedBy(4), false);
+    }
+    runWindows(15, STEADY_LATENCY.multipliedBy(4), true);
+
+    assertThat(budget.getRate()).isLessThan(initialRate / 2);
+  }
+
+  @Test
+  void stallAtTheStartOfABacklogDoesNotRaiseTheBaseline() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(10, STEADY_LATENCY.multipliedBy(200), true);
+    runWindows(20, STEADY_LATENCY.multipliedBy(4), true);
+
+    assertThat(budget.getRate()).isLessThan(initialRate / 2);
+  }
+
+  private void runWindows(int windowCount, Duration liveLatency, boolean hasBacklog) {
+    for (int window = 0; window < windowCount; window++) {
+      long delayNanos = 0;
+      while (hasBacklog && delayNanos < WINDOW.toNanos()) {
+        delayNanos = budget.reserveCost(10);
+      }
+      nowNanos += WINDOW.toNanos();
+      budget.recordLiveCommit(nowNanos - liveLatency.toNanos());
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package dev.anabranch.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.server.partition.store.HistoryExtents;
+import dev.anabranch.simulator.client.ApiChannel;
+import dev.anabranch.simulator.environment.Scheduler;
+import dev.anabranch.simulator.environment.SimulationFailure;
+import dev.anabranch.simulator.environment.SimulationLog;
+import dev.anabranch.simulator.environment.VirtualEnvironment;
+import dev.anabranch.simulator.invariant.EventCounter;
+import dev.anabranch.simulator.ledger.RunEvent;
+import dev.anabranch.simulator.ledger.WorkflowTree;
+import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.scenario.ScenarioOptions;
+import dev.anabranch.simulator.scenario.SimulatedNode;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One seed: a deployment of random shape runs a random workload under random faults. The faults are
+ * then healed, every workflow must finish, and all sites must converge.
+ */
+public final class RandomSimulation {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration SIGNAL_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration RETRY_PERIOD = Duration.ofMinutes(2);
+
+  /** A retry is recognized only within the tombstone retention, less the clock differences. */
+  private static final Duration SHORT_RETRY_PERIOD = Duration.ofSeconds(6);
+
+  /** A seed with bursts costs several times as much as one without. */
+  private static final int SEEDS_PER_REPLACEMENT_SEED = 5;
+
+  private static final int SEEDS_PER_BURST_SEED = 8;
+
+  /** The modulus 7 makes this choice independent of the others that derive from the seed. */
+  private static final int CONTROL_SEEDS_PER_SEVEN = 4;
+
+  private final VirtualEnvironment environment;
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final Coverage coverage = new Coverage();
+  private final List<String> namespaces = new ArrayList<>(List.of(Scenario.NAMESPACE));
+  private boolean allowsShortTombstoneRetention = true;
+  private boolean reclaimsTombstones;
+  private boolean usesWorkerVersioning;
+
+  public RandomSimulation(long seed) {
+    this.environment = new VirtualEnvironment(seed, HistoryExtents.LAYOUT.prefixLength());
+    this.scheduler = environment.getScheduler();
+    this.random = scheduler.splitRandom();
+  }
+
+  public SimulationLog getLog() {
+    return scheduler.getLog();
+  }
+
+  /** Keeps the long retries and large clock shifts that a short retention excludes. */
+  public void disableShortTombstoneRetention() {
+    allowsShortTombstoneRetention = false;
+  }
+
+  /** Adds versioned workers, and changes of their routing, to the seed's workload. */
+  public void enableWorkerVersioning() {
+    usesWorkerVersioning = true;
+  }
+
+  /** Call it after {@link #run}. */
+  public boolean hasShortTombstoneRetention() {
+    return reclaimsTombstones;
+  }
+
+  /** Runs the simulation. Call it once. */
+  public SeedResult run() {
+    Throwable failure = null;
+    try {
+      runPhases();
+    } catch (SimulationFailure simulationFailure) {
+      failure = simulationFailure;
+    } catch (RuntimeException exception) {
+      failure = scheduler.createFailure(exception.toString(), exception);
+    }
+    coverage.addCount("virtual-seconds", TimeUnit.NANOSECONDS.toSeconds(scheduler.getNowNanos()));
+    coverage.addCount("frames", environment.getNetwork().getFrameCount());
+    return new SeedResult(scheduler.getSeed(), scheduler.getTraceHash(), coverage, failure);
+  }
+
+  private void runPhases() {
+    ScenarioOptions options =
+        DeploymentGenerator.withDiskTrustOfSeed(
+            DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed()));
+    reclaimsTombstones =
+        allowsShortTombstoneRetention && DeploymentGenerator.hasShortTombstoneRetention(options);
+    if (!allowsShortTombstoneRetention) {
+      options = options.withConfigValue("reconciliation.tombstone-retention", "24h");
+    }
+    Scenario scenario = startScenario(options);
+    Duration retryPeriod = reclaimsTombstones ? SHORT_RETRY_PERIOD : RETRY_PERIOD;
+    WorkerPool workers = new WorkerPool(scenario, namespaces);
+    List<Workload> workloads =
+        namespaces.stream()
+            .map(namespace -> new Workload(scenario, namespace, retryPeriod))
+            .toList();
+    FaultSchedule faults = new FaultSchedule(scenario, namespaces, workers, coverage);
+    if (usesWorkerVersioning) {
+      new VersionChanges(scenario).start();
+    }
+    workloads.forEach(Workload::start);
+    if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
+      new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
+    }
+    if (options.seed() % 4 >= 2) {
+      new RelatedWorkflowLoad(scenario, workloads.getFirst(), options.seed() % 3 == 0).start();
+    }
+    if (options.seed() % 7 < CONTROL_SEEDS_PER_SEVEN) {
+      new ControlLoad(scenario, workloads.getFirst()).start();
+    }
+    if (reclaimsTombstones) {
+      faults.disableLargeClockShifts();
+    }
+    faults.start();
+    scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45) + (reclaimsTombstones ? 30 : 0)));
+
+    faults.stop();
+    workloads.forEach(Workload::stop);
+    if (options.seed() % SEEDS_PER_REPLACEMENT_SEED == 0) {
+      new MajorityReplacement(scenario, coverage).replaceNodes();
+    }
+    if (random.nextInt(3) == 0) {
+      new PartialOutage(scenario, coverage).checkProgress(namespaces, options);
+    }
+    sendAwaitedSignals(scenario);
+    do {
+      awaitProgress(scenario);
+      scenario.finish();
+    } while (!findOpenTrees(scenario).isEmpty());
+
+    EventCounter events = scenario.getEventCounter();
+    events.getCounts().forEachEntry(coverage::addCount);
+    for (WorkflowTree tree : scenario.getLedger().getTrees()) {
+      coverage.countHistory(tree, events.hasDeleteRequest(tree.getWorkflowId()));
+    }
+    scenario.getSites().forEach(coverage::countMeters);
+    for (String namespace : namespaces) {
+      String site = scenario.getSites().getFirst().getName();
+      coverage.countFailovers(
+          scenario.createClient(site, namespace).describeNamespace().getNamespace());
+    }
+  }
+
+  private Scenario startScenario(ScenarioOptions options) {
+    getLog().logAction(options.toString().replace('\n', ' '));
+    for (String firstSite : options.sites()) {
+      for (String secondSite : options.sites()) {
+        environment
+            .getNetwork()
+            .setRoundTrip(firstSite, secondSite, Duration.ofMillis(random.nextInt(40, 151)));
+      }
+    }
+    Scenario scenario = Scenario.start(options, environment);
+    scenario.expectConfirmedControlOperations();
+    if (options.seed() % 2 == 0) {
+      scenario.getNodes().forEach(SimulatedNode::enableHealthChecks);
+    }
+    if (random.nextInt(5) == 0) {
+      namespaces.add("second");
+      scenario.createNamespace("second", options.sites().getLast(), options.settings());
+    }
+    return scenario;
+  }
+
+  private void awaitProgress(Scenario scenario) {
+    if (!scenario.tryWaitUntil(PROGRESS_TIMEOUT, () -> findOpenTrees(scenario).isEmpty())) {
+      throw scenario.createFailure(
+          "Progress: %s is still open %s after healing"
+              .formatted(findOpenTrees(scenario).getFirst().getWorkflowId(), PROGRESS_TIMEOUT));
+    }
+  }
+
+  /** Signals only the runs whose script waits for it: a signal would hide a lost task or timer. */
+  private void sendAwaitedSignals(Scenario scenario) {
+    findOpenTrees(scenario).forEach(tree -> sendAwaitedSignal(scenario, tree));
+    scheduler.schedule(SIGNAL_INTERVAL, () -> sendAwaitedSignals(scenario));
+  }
+
+  private void sendAwaitedSignal(Scenario scenario, WorkflowTree tree) {
+    String workflowId = tree.getWorkflowId();
+    RunEvent lastEvent = requireNonNull(tree.getWinningTip().findLastEvent());
+    String signalName = scenario.getScripts().findAwaitedSignal(workflowId, lastEvent.getHistory());
+    if (signalName != null) {
+      String namespace =
+          namespaces.stream().filter(workflowId::startsWith).findFirst().orElseThrow();
+      var request = scenario.getContext(namespace).requests().createSignal(workflowId, signalName);
+      for (SimulatedSite site : scenario.getSites()) {
+        site.getClient()
+            .getChannel()
+            .sendCall(
+                WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+                request,
+                ApiChannel.CALL_TIMEOUT);
+      }
+    }
+  }
+
+  private static List<WorkflowTree> findOpenTrees(Scenario scenario) {
+    return scenario.getLedger().getTrees().stream()
+        .filter(tree -> tree.getWinningTip().isOpen())
+        .filter(tree -> requireNonNull(tree.getWinningTip().findLastEvent()).isScripted())
+        .toList();
+  }
+}

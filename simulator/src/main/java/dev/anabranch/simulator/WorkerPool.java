@@ -1,0 +1,88 @@
+package dev.anabranch.simulator;
+
+import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.simulator.worker.SimulatedWorker;
+import dev.anabranch.simulator.worker.WorkerOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The workers of a random simulation: one or two of random SDKs per site and namespace. */
+final class WorkerPool {
+  private final Scenario scenario;
+  private final SplittableRandom random;
+  private final List<Member> members = new ArrayList<>();
+  private final List<String> namespaces;
+
+  private record Member(SimulatedWorker worker, String namespace) {}
+
+  WorkerPool(Scenario scenario, List<String> namespaces) {
+    this.scenario = scenario;
+    this.namespaces = namespaces;
+    this.random = scenario.getScheduler().splitRandom();
+    startMissingWorkers();
+    if (random.nextBoolean()) {
+      scenario.getSites().forEach(site -> startWorker(site, namespaces.getFirst()));
+    }
+  }
+
+  void replaceWorker() {
+    Member member = members.remove(random.nextInt(members.size()));
+    member.worker().kill();
+    startWorker(scenario.getSite(member.worker().getSite()), member.namespace());
+  }
+
+  void moveWorker(SimulatedSite site) {
+    WeightedChoice.drawUniformly(random, members).worker().moveToSite(site.getBalancer());
+    startMissingWorkers();
+  }
+
+  void swapWorkers(SimulatedSite firstSite, SimulatedSite secondSite) {
+    for (Member member : members) {
+      if (member.worker().getSite().equals(firstSite.getName())) {
+        member.worker().moveToSite(secondSite.getBalancer());
+      } else if (member.worker().getSite().equals(secondSite.getName())) {
+        member.worker().moveToSite(firstSite.getBalancer());
+      }
+    }
+  }
+
+  void endTaskFailures() {
+    members.forEach(member -> member.worker().setTaskFailureProbability(0));
+  }
+
+  private void startMissingWorkers() {
+    for (SimulatedSite site : scenario.getSites()) {
+      for (String namespace : namespaces) {
+        if (members.stream()
+            .noneMatch(
+                member ->
+                    member.namespace().equals(namespace)
+                        && member.worker().getSite().equals(site.getName()))) {
+          startWorker(site, namespace);
+        }
+      }
+    }
+  }
+
+  private void startWorker(SimulatedSite site, String namespace) {
+    WorkerOptions options =
+        new WorkerOptions(
+            WeightedChoice.drawUniformly(random, List.of(WorkerOptions.Sdk.values())),
+            random.nextInt(1, 3),
+            WeightedChoice.drawUniformly(random, List.of(0, 2, 100, 100)),
+            random.nextBoolean());
+    SimulatedWorker worker = site.startWorker(scenario.getContext(namespace), options);
+    worker.setTaskFailureProbability(random.nextInt(4) == 0 ? random.nextDouble(0.3) : 0);
+    if (random.nextBoolean()) {
+      worker.setQueryDelayProbability(random.nextDouble(0.5));
+    }
+    if (random.nextInt(3) == 0) {
+      worker.setEvictionProbability(random.nextDouble(0.7));
+      worker.setHistorySites(
+          () -> WeightedChoice.drawUniformly(random, scenario.getSites()).getBalancer());
+    }
+    members.add(new Member(worker, namespace));
+  }
+}

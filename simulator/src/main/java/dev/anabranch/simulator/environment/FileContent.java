@@ -1,0 +1,103 @@
+package dev.anabranch.simulator.environment;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** The cached and the durable content of a sparse file. A sector is written atomically. */
+final class FileContent {
+  private static final int SECTOR_BYTES = 512;
+  private static final byte[] ZERO_SECTOR = new byte[SECTOR_BYTES];
+
+  // Sector arrays are immutable, so copies of a file share them.
+  private final Map<Long, byte[]> durableSectors = new HashMap<>();
+  private final TreeMap<Long, byte[]> dirtySectors = new TreeMap<>();
+  private long durableSize;
+  private long size;
+
+  long getSize() {
+    return size;
+  }
+
+  int read(long position, ByteBuffer target) {
+    int byteCount = Math.clamp(size - position, 0, target.remaining());
+    long endPosition = position + byteCount;
+    for (long cursor = position; cursor < endPosition; ) {
+      int offset = (int) (cursor % SECTOR_BYTES);
+      int length = (int) Math.min(SECTOR_BYTES - offset, endPosition - cursor);
+      target.put(getSector(cursor / SECTOR_BYTES), offset, length);
+      cursor += length;
+    }
+    return byteCount;
+  }
+
+  void write(long position, ByteBuffer source) {
+    for (long cursor = position; source.hasRemaining(); ) {
+      int offset = (int) (cursor % SECTOR_BYTES);
+      int length = Math.min(SECTOR_BYTES - offset, source.remaining());
+      byte[] sector = getSector(cursor / SECTOR_BYTES).clone();
+      source.get(sector, offset, length);
+      dirtySectors.put(cursor / SECTOR_BYTES, sector);
+      cursor += length;
+      size = Math.max(size, cursor);
+    }
+  }
+
+  void truncate(long newSize) {
+    if (newSize < size) {
+      write(newSize, ByteBuffer.allocate(Math.toIntExact(size - newSize)));
+      size = newSize;
+    }
+  }
+
+  void sync() {
+    durableSectors.putAll(dirtySectors);
+    dirtySectors.clear();
+    durableSize = size;
+  }
+
+  /** Keeps none, a prefix, a random subset or all of the dirty sectors, and either size. */
+  void loseUnsyncedWrites(RandomGenerator random) {
+    if (random.nextBoolean()) {
+      int keptCount = random.nextInt(dirtySectors.size() + 1);
+      while (dirtySectors.size() > keptCount) {
+        dirtySectors.pollLastEntry();
+      }
+    } else {
+      double lossProbability = random.nextBoolean() ? 1 : 0.3;
+      dirtySectors.values().removeIf(_ -> random.nextDouble() < lossProbability);
+    }
+    long recoveredSize = random.nextBoolean() ? size : durableSize;
+    size = Math.max(size, durableSize);
+    truncate(recoveredSize);
+    sync();
+  }
+
+  /** Inverts one bit of the byte at {@code position}, in the cache and on the medium. */
+  void flipBit(long position, int bitIndex) {
+    long sectorIndex = position / SECTOR_BYTES;
+    Map<Long, byte[]> sectors =
+        dirtySectors.containsKey(sectorIndex) ? dirtySectors : durableSectors;
+    byte[] sector = Arrays.copyOf(getSector(sectorIndex), SECTOR_BYTES);
+    sector[(int) (position % SECTOR_BYTES)] ^= (byte) (1 << bitIndex);
+    sectors.put(sectorIndex, sector);
+  }
+
+  /** Returns a durable copy of the cached content. */
+  FileContent copyContent() {
+    FileContent copy = new FileContent();
+    copy.durableSectors.putAll(durableSectors);
+    copy.durableSectors.putAll(dirtySectors);
+    copy.size = size;
+    copy.durableSize = size;
+    return copy;
+  }
+
+  private byte[] getSector(long sectorIndex) {
+    byte[] sector = dirtySectors.get(sectorIndex);
+    return sector != null ? sector : durableSectors.getOrDefault(sectorIndex, ZERO_SECTOR);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.anabranch.simulator.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.Maps;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.transport.NodeId;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Raft's election safety: all replicas of a group name the same leader for a term. */
+final class ElectionSafetyInvariant {
+  private final Map<Term, NodeId> leaders = new HashMap<>();
+
+  /** {@code site} is empty for the global group. */
+  private record Term(String site, GroupId group, long number) {}
+
+  /** The groups of a site that is founded again are new groups, whose terms start over. */
+  void removeSiteGroups(String site) {
+    leaders.keySet().removeIf(term -> term.site().equals(site));
+  }
+
+  /** Returns an action that adds the leaders that the groups of {@code site} have had until now. */
+  Runnable saveSiteGroups(String site) {
+    Map<Term, NodeId> saved =
+        Map.copyOf(Maps.filterKeys(leaders, term -> term.site().equals(site)));
+    return () -> leaders.putAll(saved);
+  }
+
+  void observeStatus(NodeId node, ReplicaStatus status) {
+    NodeId leader = status.leader();
+    if (leader != null) {
+      String site = status.group().kind() == GroupKind.GLOBAL_METADATA ? "" : node.site();
+      Term term = new Term(site, status.group(), status.term());
+      NodeId knownLeader = leaders.computeIfAbsent(term, _ -> leader);
+      verify(knownLeader.equals(leader), "both %s and %s lead %s", knownLeader, leader, term);
+    }
+  }
+}

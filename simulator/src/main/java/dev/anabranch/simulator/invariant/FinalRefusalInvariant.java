@@ -1,0 +1,97 @@
+package dev.anabranch.simulator.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.Lists;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.simulator.client.CallRecord;
+import dev.anabranch.simulator.ledger.StoredTransition;
+import dev.anabranch.simulator.ledger.WorkflowTree;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import java.util.List;
+
+/** A request whose last attempt was refused for good has no effect on the winning branch. */
+final class FinalRefusalInvariant implements Invariant {
+  private final WriteLog writes;
+
+  FinalRefusalInvariant(WriteLog writes) {
+    this.writes = writes;
+  }
+
+  @Override
+  public void checkFinalState(FinalState state) {
+    for (WorkflowTree tree : state.trees()) {
+      writes.getWrites(tree).stream()
+          .filter(this::isFinallyRefused)
+          .forEach(write -> checkNoEffect(tree, write));
+    }
+  }
+
+  private void checkNoEffect(WorkflowTree tree, ClientWrite write) {
+    List<CallRecord> attempts = writes.getAttempts(write);
+    CallRecord refusal = attempts.getLast();
+    List<StoredTransition> effects = writes.listEffects(write);
+    // An abandoned attempt that first commits after the refusal equals a new call.
+    if (!attempts.stream().allMatch(FinalRefusalInvariant::isRefusal)
+        && effects.stream().allMatch(effect -> isLaterCall(effect, refusal))) {
+      return;
+    }
+    for (StoredTransition effect : effects) {
+      verify(
+          !tree.getWinningTip().descendsFrom(effect) || isForgotten(write, effect, refusal),
+          "%s applies the refused %s, whose attempts were %s",
+          effect,
+          write,
+          Lists.transform(attempts, CallRecord::formatCall));
+    }
+  }
+
+  /**
+   * An attempt with an unknown outcome is settled only by the active site, and only if the request
+   * has an ID.
+   */
+  private boolean isFinallyRefused(ClientWrite write) {
+    List<CallRecord> attempts = writes.getAttempts(write);
+    ApiException lastError = attempts.getLast().error();
+    return attempts.stream().allMatch(FinalRefusalInvariant::isRefusal)
+        || (write.hasRequestId()
+            && isRefusal(attempts.getLast())
+            && (lastError == null || !lastError.hasDetail(NamespaceNotActiveFailure.class))
+            && writes.listSuccessfulAttempts(write).stream().allMatch(WriteLog::isRejection));
+  }
+
+  private static boolean isLaterCall(StoredTransition effect, CallRecord refusal) {
+    return effect.getCommitNanos() > refusal.startNanos();
+  }
+
+  /** An update ID is valid in one chain of runs, and its outcome is deleted with its run. */
+  private static boolean isForgotten(
+      ClientWrite write, StoredTransition effect, CallRecord refusal) {
+    String runId = effect.getTransition().getRunId();
+    return write.kind() == ClientWrite.Kind.UPDATE
+        && effect.getTree().getWinningTip().getBranch().stream()
+            .filter(transition -> transition.outranks(effect))
+            .filter(transition -> transition.getCommitNanos() <= refusal.endNanos())
+            .flatMap(transition -> transition.getRecords().stream())
+            .anyMatch(
+                record ->
+                    record.getRunDeleted().getRunId().equals(runId)
+                        || (write.runId().isEmpty()
+                            && WriteLog.opensRun(record)
+                            && record.getRunStarted().getBaseRunId().isEmpty()));
+  }
+
+  private static boolean isRefusal(CallRecord call) {
+    ApiException error = call.error();
+    if (error == null) {
+      return WriteLog.isRejection(call);
+    }
+    return switch (error.getCode()) {
+      case NOT_FOUND, INVALID_ARGUMENT, FAILED_PRECONDITION -> true;
+      // The start of a batch has no request ID, and its repeat reports that the job exists.
+      case ALREADY_EXISTS -> !(call.request() instanceof StartBatchOperationRequest);
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,158 @@
+package dev.anabranch.simulator.invariant;
+
+import static com.google.common.base.Verify.verify;
+import static com.google.common.base.Verify.verifyNotNull;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.simulator.client.CallRecord;
+import dev.anabranch.simulator.client.TextPayloads;
+import dev.anabranch.simulator.ledger.RunEvent;
+import dev.anabranch.simulator.ledger.StoredTransition;
+import dev.anabranch.simulator.ledger.TransitionLedger;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An acknowledged step is committed, and a site never starts a step whose result it stores, on any
+ * branch. Nor does it make its first attempt at a step whose final failure it stores. Two steps are
+ * the same if their runs scheduled the same inputs up to them.
+ */
+final class SavedStepInvariant implements Invariant {
+  private final TransitionLedger ledger;
+  private final Set<ByteString> committedResults = new HashSet<>();
+  private final ListMultimap<Long, StoredTransition> completionsByStep =
+      MultimapBuilder.hashKeys().arrayListValues().build();
+
+  private final ListMultimap<Long, StoredTransition> failuresByStep =
+      MultimapBuilder.hashKeys().arrayListValues().build();
+  private final Map<Long, Long> lastStartVersionsByStep = new HashMap<>();
+
+  SavedStepInvariant(TransitionLedger ledger) {
+    this.ledger = ledger;
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    for (DispatchedTask dispatch : DispatchedTask.extractTasks(call, ledger)) {
+      if (dispatch.task() instanceof PollActivityTaskQueueResponse) {
+        checkDelivery(call, dispatch);
+      }
+    }
+    if (call.error() == null
+        && call.request() instanceof RespondActivityTaskCompletedRequest step) {
+      verify(
+          committedResults.contains(step.getResult().toByteString()),
+          "%s acknowledged the result %s, which no transition holds",
+          call.site(),
+          TextPayloads.decodeText(step.getResult()));
+    }
+  }
+
+  @Override
+  public void observeTransition(StoredTransition transition) {
+    for (int index = 0; index < transition.getRecords().size(); index++) {
+      TransitionRecord record = transition.getRecords().get(index);
+      HistoryEvent event = StoredTransition.getRecordedEvent(record);
+      if (event.hasActivityTaskCompletedEventAttributes() && !record.hasInheritedEvent()) {
+        var completion = event.getActivityTaskCompletedEventAttributes();
+        RunEvent step = getEvent(transition, index, completion.getScheduledEventId());
+        checkResult(step, completion.getResult());
+        committedResults.add(completion.getResult().toByteString());
+        completionsByStep.put(step.getScheduledStepsHash(), transition);
+      } else if (record.hasFailedStep() && event.hasActivityTaskFailedEventAttributes()) {
+        long scheduledEventId = event.getActivityTaskFailedEventAttributes().getScheduledEventId();
+        failuresByStep.put(
+            getEvent(transition, index, scheduledEventId).getScheduledStepsHash(), transition);
+      } else if (record.hasActivityAttemptStarted() && !isSalvage(transition, index)) {
+        long scheduledEventId = record.getActivityAttemptStarted().getScheduledEventId();
+        RunEvent step = getEvent(transition, index, scheduledEventId);
+        checkNotSaved(transition, step);
+        checkNotFailed(transition, step);
+      }
+    }
+  }
+
+  private void checkDelivery(CallRecord call, DispatchedTask dispatch) {
+    RunEvent step = dispatch.getLastEvent().getEventById(dispatch.token().getScheduledEventId());
+    for (StoredTransition completion : completionsByStep.get(step.getScheduledStepsHash())) {
+      verify(
+          !completion.getOriginSite().equals(call.site())
+              || completion.getCommitNanos() >= call.startNanos(),
+          "%s delivered %s to a call that began after %s had saved it",
+          call.site(),
+          step,
+          completion);
+    }
+  }
+
+  private void checkNotSaved(StoredTransition dispatch, RunEvent step) {
+    for (StoredTransition completion : completionsByStep.get(step.getScheduledStepsHash())) {
+      verify(
+          !completion.wasKnownBefore(dispatch),
+          "%s starts %s, although %s stores its result in %s",
+          dispatch,
+          step,
+          dispatch.getOriginSite(),
+          completion);
+    }
+  }
+
+  /** A branch that has started an attempt since the failure continues with its own attempts. */
+  private void checkNotFailed(StoredTransition dispatch, RunEvent step) {
+    long stepHash = step.getScheduledStepsHash();
+    long lastStartVersion = lastStartVersionsByStep.getOrDefault(stepHash, 0L);
+    for (StoredTransition failure : failuresByStep.get(stepHash)) {
+      verify(
+          lastStartVersion > failure.getVersion() || !failure.wasKnownBefore(dispatch),
+          "%s starts %s, although %s stores its failure in %s",
+          dispatch,
+          step,
+          dispatch.getOriginSite(),
+          failure);
+    }
+    lastStartVersionsByStep.merge(stepHash, dispatch.getVersion(), Math::max);
+  }
+
+  /** A simulated worker's result starts with its input and "@". */
+  private static void checkResult(RunEvent step, Payloads result) {
+    String text = TextPayloads.decodeText(result);
+    String input =
+        TextPayloads.decodeText(
+            step.getEvent().getActivityTaskScheduledEventAttributes().getInput());
+    verify(
+        !text.contains("@") || text.startsWith(input + "@"),
+        "%s has the input %s and the result %s",
+        step,
+        input,
+        text);
+  }
+
+  /** Returns whether the attempt in the record {@code startIndex} ends at once with a salvage. */
+  private static boolean isSalvage(StoredTransition transition, int startIndex) {
+    List<TransitionRecord> records = transition.getRecords();
+    long eventId = records.get(startIndex).getActivityAttemptStarted().getScheduledEventId();
+    return records.stream()
+        .filter(record -> record.getStep().getSalvaged() || record.getFailedStep().getSalvaged())
+        .map(record -> StoredTransition.getRecordedEvent(record))
+        .anyMatch(
+            event ->
+                event.getActivityTaskCompletedEventAttributes().getScheduledEventId() == eventId
+                    || event.getActivityTaskFailedEventAttributes().getScheduledEventId()
+                        == eventId);
+  }
+
+  private static RunEvent getEvent(StoredTransition transition, int recordIndex, long eventId) {
+    return verifyNotNull(transition.findEventBefore(recordIndex), "%s has no run", transition)
+        .getEventById(eventId);
+  }
+}

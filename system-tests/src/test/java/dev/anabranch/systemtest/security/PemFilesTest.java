@@ -1,0 +1,62 @@
+package dev.anabranch.systemtest.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.server.api.security.NodeSecurity;
+import dev.anabranch.server.config.Address;
+import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.config.NodeConfig.Site;
+import dev.anabranch.server.config.NodeConfig.SiteNode;
+import dev.anabranch.server.config.NodeConfigBuilder;
+import dev.anabranch.server.config.SecurityConfig;
+import dev.anabranch.testkit.certificate.TestAuthority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** PEM files as editors and templates write them. */
+final class PemFilesTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key.pem", "node.pem", "ca.pem"})
+  void acceptsAByteOrderMark(String fileName) throws Exception {
+    assertFilesLoad(fileName, text -> "\uFEFF" + text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key.pem", "node.pem", "ca.pem"})
+  void acceptsTrailingWhitespace(String fileName) throws Exception {
+    assertFilesLoad(fileName, text -> text.replace("\n", " \t\r\n"));
+  }
+
+  private void assertFilesLoad(String editedFileName, UnaryOperator<String> edit)
+      throws IOException, GeneralSecurityException {
+    Path certificateFile = directory.resolve("node.pem");
+    Path keyFile = directory.resolve("key.pem");
+    Path caFile = directory.resolve("ca.pem");
+    TestAuthority authority = new TestAuthority();
+    authority.writeAuthorityCertificate(caFile);
+    authority.issueCertificate(List.of("east-1.east.example"), certificateFile, keyFile);
+    Path editedFile = directory.resolve(editedFileName);
+    Files.writeString(editedFile, edit.apply(Files.readString(editedFile)));
+    var node = new SiteNode("east-1", new Address("127.0.0.1", 7234), null);
+    NodeConfig config =
+        new NodeConfigBuilder(
+                "example", SecureSite.NODE, directory, List.of(new Site("east", List.of(node))))
+            .setValue("replicas", 1)
+            .setValue(
+                "security.peer-tls", new SecurityConfig.PeerTls(certificateFile, keyFile, caFile))
+            .build();
+
+    try (NodeSecurity security = NodeSecurity.loadSecurity(config, false)) {
+      assertThat(security.createPeerContexts()).isNotNull();
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** Times single client operations through the Java SDK, on any server with Temporal's API. */
-@NullMarked
-package dev.anabranch.tools.bench.operations;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Certificates for tests and trials. */
-@NullMarked
-package dev.anabranch.tools.certificate;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The black-box checker: fault scenarios under load, judged against each promise. */
-@NullMarked
-package dev.anabranch.tools.check;
-
-import org.jspecify.annotations.NullMarked;

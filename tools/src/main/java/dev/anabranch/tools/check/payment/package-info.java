@@ -1,5 +1,0 @@
-/** Payment traffic whose workers are processes that log each charge, and can be killed. */
-@NullMarked
-package dev.anabranch.tools.check.payment;
-
-import org.jspecify.annotations.NullMarked;

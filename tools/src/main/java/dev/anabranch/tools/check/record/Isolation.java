@@ -1,4 +1,0 @@
-package dev.anabranch.tools.check.record;
-
-/** An interval during which the scenario kept {@code site} from reaching any other site. */
-public record Isolation(String site, long startMillis, long endMillis) {}

@@ -1,5 +1,0 @@
-/** What clients and workers observed during a check, and what the deployment published. */
-@NullMarked
-package dev.anabranch.tools.check.record;
-
-import org.jspecify.annotations.NullMarked;

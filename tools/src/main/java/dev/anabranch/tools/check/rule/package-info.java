@@ -1,5 +1,0 @@
-/** The rules that judge a check's record. They are pure functions and use no server code. */
-@NullMarked
-package dev.anabranch.tools.check.rule;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The workflows and workers of the scenario that checks worker deployment versioning. */
-@NullMarked
-package dev.anabranch.tools.check.versioning;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Local clusters: a process per node and one for the link emulator, described by a directory. */
-@NullMarked
-package dev.anabranch.tools.cluster;
-
-import org.jspecify.annotations.NullMarked;

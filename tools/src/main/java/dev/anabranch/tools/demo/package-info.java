@@ -1,5 +1,0 @@
-/** The demo: the shipment example on three local sites, through the loss of the active one. */
-@NullMarked
-package dev.anabranch.tools.demo;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * The link emulator: a TCP relay between the nodes of a local cluster that adds delay, loss and
- * faults without privileges, and the load balancer behind each site's client address.
- */
-@NullMarked
-package dev.anabranch.tools.link;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Simulated SDK clients: connections, retries, requests and the record of every call. */
-@NullMarked
-package dev.anabranch.tools.simulation.client;
-
-import org.jspecify.annotations.NullMarked;

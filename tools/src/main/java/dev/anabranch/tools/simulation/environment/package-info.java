@@ -1,8 +1,0 @@
-/**
- * Virtual time, processes, disks and network. Production code runs on them in one thread, and one
- * seed determines every result.
- */
-@NullMarked
-package dev.anabranch.tools.simulation.environment;
-
-import org.jspecify.annotations.NullMarked;

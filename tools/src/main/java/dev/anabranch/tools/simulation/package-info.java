@@ -1,5 +1,0 @@
-/** The deterministic simulator: random workloads and faults on whole deployments, from one seed. */
-@NullMarked
-package dev.anabranch.tools.simulation;
-
-import org.jspecify.annotations.NullMarked;

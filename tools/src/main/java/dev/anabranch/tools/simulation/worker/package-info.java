@@ -1,5 +1,0 @@
-/** Simulated SDK workers, and the scripted workflows that they run. */
-@NullMarked
-package dev.anabranch.tools.simulation.worker;
-
-import org.jspecify.annotations.NullMarked;
