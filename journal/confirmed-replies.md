@@ -59,7 +59,7 @@ Those tests found two faults that suspension had hidden. Both come from a tail t
 
 A parent that closed before the reply to a child's start had no event that named the child, so its reset started a second one. Later replies make that
 more frequent. Deriving the ID again from the base run's lineage fails after a replacement or a second reset. The closed run now keeps those children in its state.
-A run that an earlier release has closed lacks them.
+A run that an earlier release has closed lacks them, so `UnstartedChildren` takes them from the start messages in its transitions.
 
 ## Tombstones beside a quarantined workflow
 

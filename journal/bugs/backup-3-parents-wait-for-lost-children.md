@@ -25,7 +25,9 @@ the history of each workflow that has sent a message since an hour before the la
 **Two lost sites (j-6):** Another tester (a model) rebuilt two sites empty without a declaration, and parents waited again. The scan now also follows each
 failover whose source was lost, once a majority of the sites has been replaced or retired. The two cases of that name test it.
 
-**Not covered:** Messages that an earlier release removed, the mode of an orphan, and a sender whose history has been purged.
+**Not covered:** The mode of an orphan, and a sender whose history has been purged.
 
-**Not fixed:** A tester (a model) noted from the code that the scan misses the messages of 0.1.0 and 0.2.0, whose confirmations name no effect. Nor does that of a message
-which had none, so repeating all such messages could deliver one whose sender has seen it fail. This was not tried. `LostEffectsTest` has an expected failure.
+**Messages of 0.1.0 and 0.2.0:** Their confirmations name no effect. Nor does that of a message which had none, so repeating all of them could deliver one whose sender has
+seen it fail. For one release this counted as having no fix, without an attempt. The sender's history has the reply, though. `LostMessageFinder` repeats such a message if it was
+confirmed in the period that the loss can cover, and the sender recorded a success or expects no reply. A target that has the message ignores the repeat. A sender that closed before
+the reply was promised nothing, and its message is not repeated. `LostEffectsTest` checks the selection; no data of those releases was restored for it.

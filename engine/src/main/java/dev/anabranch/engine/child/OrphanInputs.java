@@ -5,6 +5,7 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
@@ -51,7 +52,7 @@ public final class OrphanInputs {
   public static void recoverInput(Decision decision, String startId, WorkflowInput input) {
     boolean isSignal = input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
     if (isSignal && decision.hasOpenRun() && hasUnrelatedSender(input)) {
-      ReinjectionHandler.deliverLateSignal(decision, input, List.of());
+      ReinjectionHandler.deliverLateSignal(decision, input, ResetBase.NONE);
       return;
     }
     InputReceipt.Builder receipt = input.getReceipt().toBuilder();
@@ -84,7 +85,8 @@ public final class OrphanInputs {
     if (!decision.hasOpenRun() || decision.getRun().getRunId().equals(before.getRun().getRunId())) {
       return;
     }
-    signals.forEach(signal -> ReinjectionHandler.deliverLateSignal(decision, signal, List.of()));
+    signals.forEach(
+        signal -> ReinjectionHandler.deliverLateSignal(decision, signal, ResetBase.NONE));
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.message.LostMessages;
 import dev.anabranch.engine.request.RequestTable;
+import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StopMarkers;
@@ -32,7 +33,6 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +122,7 @@ public final class ReinjectionHandler {
       Decision decision,
       WorkflowInput input,
       RequestTable inputs,
-      List<HistoryEvent> history,
+      ResetBase history,
       long lossVersion) {
     InputReceipt receipt = input.getReceipt();
     long originVersion = receipt.getOriginId().getFailoverVersion();
@@ -178,8 +178,7 @@ public final class ReinjectionHandler {
    *
    * @param history all events of the current run, if it is closed
    */
-  public static void deliverLateSignal(
-      Decision decision, WorkflowInput input, List<HistoryEvent> history) {
+  public static void deliverLateSignal(Decision decision, WorkflowInput input, ResetBase history) {
     boolean wasRunOpen = decision.hasOpenRun();
     if (!decision.hasRun()
         || RollbackTermination.ORPHAN.matchesEvent(decision.getRun().getCloseEvent())) {
@@ -196,8 +195,7 @@ public final class ReinjectionHandler {
     appendSignal(decision, input, wasRunOpen);
   }
 
-  private static boolean deliverSignal(
-      Decision decision, WorkflowInput input, List<HistoryEvent> history) {
+  private static boolean deliverSignal(Decision decision, WorkflowInput input, ResetBase history) {
     boolean wasRunOpen = decision.hasOpenRun();
     if (!wasRunOpen) {
       if (startsChain(decision, input)) {

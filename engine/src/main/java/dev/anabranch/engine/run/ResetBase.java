@@ -19,6 +19,13 @@ public record ResetBase(
     List<HistoryEvent> laterEvents,
     boolean reachesCurrentRun,
     Backlog backlog) {
+  /** For a workflow that has no closed run to reopen. */
+  public static final ResetBase NONE = forCurrentRun(RunState.getDefaultInstance(), List.of());
+
+  /** Returns the base of a reset or reopening of {@code run}, which has no successor. */
+  public static ResetBase forCurrentRun(RunState run, List<HistoryEvent> events) {
+    return new ResetBase(run, events, List.of(), /* reachesCurrentRun= */ true, Backlog.NONE);
+  }
 
   /**
    * The last {@code signalCount} signals of {@code events} and {@code laterEvents} together.

@@ -166,10 +166,9 @@ public final class ResetHandler {
   /**
    * Resets the closed current run to its last workflow task, or starts it again if it had none. The
    * caller schedules the next task.
-   *
-   * @param events the whole history of the run
    */
-  public static void reopenRun(Decision decision, List<HistoryEvent> events, String reason) {
+  public static void reopenRun(Decision decision, ResetBase base, String reason) {
+    List<HistoryEvent> events = base.events();
     RunState run = decision.getRun();
     checkArgument(
         events.size() == run.getNextEventId() - 1,
@@ -189,7 +188,7 @@ public final class ResetHandler {
     inheritedCount = includeUnhandledOutcomes(events, inheritedCount);
     beginRun(
         decision,
-        run,
+        base.run(),
         events,
         inheritedCount,
         run.getOrigin().getRequestId(),

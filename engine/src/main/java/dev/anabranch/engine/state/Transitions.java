@@ -176,4 +176,9 @@ public final class Transitions {
     }
     return transition.getRecordsCount() > 0 && transition.getRunId().isEmpty();
   }
+
+  /** Returns the event that {@code record} appends or buffers, or else an empty event. */
+  public static HistoryEvent getAddedEvent(TransitionRecord record) {
+    return record.hasBufferedEvent() ? record.getBufferedEvent() : record.getEvent();
+  }
 }

@@ -3,6 +3,7 @@ package dev.anabranch.engine.reconciliation;
 import static dev.anabranch.engine.testing.Commands.scheduleActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.state.PendingActivity;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -71,6 +72,8 @@ class LateSignalDeliveryTest {
     winner.execute(
         decision ->
             ReinjectionHandler.deliverLateSignal(
-                decision, winner.getInputs().getLast(), winner.getHistory()));
+                decision,
+                winner.getInputs().getLast(),
+                ResetBase.forCurrentRun(winner.getRun(), winner.getHistory())));
   }
 }

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.testing.TestBranch;
@@ -100,7 +101,9 @@ class ReinjectionTest {
     winner.execute(
         decision ->
             ReinjectionHandler.deliverLateSignal(
-                decision, winner.getInputs().getLast(), winner.getHistory()));
+                decision,
+                winner.getInputs().getLast(),
+                ResetBase.forCurrentRun(winner.getRun(), winner.getHistory())));
     assertThat(winner.getSignalNames()).containsExactly("scan");
     assertThat(winner.getTasks()).hasSize(1);
   }
@@ -145,7 +148,7 @@ class ReinjectionTest {
                     winner.execute(
                         decision ->
                             ReinjectionHandler.deliverLateSignal(
-                                decision, winner.getInputs().getLast(), List.of()))))
+                                decision, winner.getInputs().getLast(), ResetBase.NONE))))
         .hasMessageContaining("Start a workflow with that ID");
   }
 

@@ -226,7 +226,7 @@ public final class TestBranch {
         ResetWorkflowExecutionRequest.newBuilder()
             .setRequestId("reset-" + random.nextLong())
             .setWorkflowTaskFinishEventId(finishEventId);
-    ResetBase base = new ResetBase(getRun(), getHistory(), List.of(), true, ResetBase.Backlog.NONE);
+    ResetBase base = ResetBase.forCurrentRun(getRun(), getHistory());
     return decide(decision -> ResetHandler.reset(decision, request.build(), base, this::findInput));
   }
 
@@ -311,11 +311,12 @@ public final class TestBranch {
             .toList();
     for (WorkflowInput input : inputs) {
       if (!getInputIds().contains(input.getReceipt().getInputId())) {
+        ResetBase base = ResetBase.forCurrentRun(getRun(), getHistory());
         dispositions.add(
             decide(
                 decision ->
                     ReinjectionHandler.reinjectInput(
-                        decision, input, this::findInput, getHistory(), lossVersion)));
+                        decision, input, this::findInput, base, lossVersion)));
       }
     }
     return dispositions;

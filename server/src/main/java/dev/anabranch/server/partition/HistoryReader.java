@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.StateSizeLimit;
@@ -238,7 +239,14 @@ public final class HistoryReader {
                 "The events of run %s that a reset would copy exceed the limit of %d bytes.",
                 run.getRunId(), StateSizeLimit.MAX_TRANSITION_BYTES);
           }
-          return new RunHistory(run, scan.parseInheritedEvents(), tipId);
+          List<HistoryEvent> events = scan.parseInheritedEvents();
+          List<TransitionRange> ranges =
+              snapshot.getBranch().getRangesFrom(run.getFirstTransitionId());
+          return new RunHistory(
+              UnstartedChildren.completeRun(
+                  run, events, visitor -> rows.scanTransitions(ranges, visitor)),
+              events,
+              tipId);
         };
     return limiter.runRead(
         Math.max(ReadLimiter.ESTIMATED_READ_BYTES, 2 * getMaxReadBytes(run)),

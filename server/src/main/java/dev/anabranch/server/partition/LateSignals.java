@@ -10,6 +10,7 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
@@ -128,7 +129,7 @@ public final class LateSignals {
       throw new ApiException(Code.ABORTED, "The workflow changed during the request. Repeat it.");
     }
     ReinjectionHandler.deliverLateSignal(
-        decision, input, history.map(RunHistory::events).orElse(List.of()));
+        decision, input, history.map(RunHistory::toResetBase).orElse(ResetBase.NONE));
     return decision.getRun().getRunId();
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -14,5 +15,9 @@ public record RunHistory(RunState run, List<HistoryEvent> events, TransitionId t
     return update.isOnWinningBranch(tipId)
         && run.getRunId().equals(currentRun.getRunId())
         && run.getNextEventId() == currentRun.getNextEventId();
+  }
+
+  public ResetBase toResetBase() {
+    return ResetBase.forCurrentRun(run, events);
   }
 }

@@ -149,7 +149,8 @@ final class OrphanReplacementScenarioTest {
                 Route.matchOneWay(leaders.findLeader("leg"), leaders.findLeader(childId))
                     .and(Route.matchClass(TrafficClass.DATA)));
     scenario.runFor(RECLAMATION_DELAY);
-    east.awaitEvents("leg", EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
+    // A read at east can be forwarded over the held link.
+    west.awaitEvents("leg", EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     Command.Builder start = createChildStart(childId, "Detour").toBuilder();
     start
         .getStartChildWorkflowExecutionCommandAttributesBuilder()

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new active site answers to the retry of a request that is stranded at the old one. */
 class LagWindowRefusalTest extends ThreeSiteFixture {
@@ -345,13 +344,9 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Outside a lag window, a signal's refusal does not wait for the confirmation of the close",
-      withExceptions = AssertionError.class)
   void signalIsNotRefusedForACloseThatCanRollBack() {
     startReplicated();
-    east.holdReplication();
+    NetworkFault hold = east.holdReplication();
     east.startWorker();
     east.getClient().awaitResult(WORKFLOW_ID);
 
@@ -361,6 +356,31 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
             .awaitResult(sendAttempt(east, getSignalWorkflowExecutionMethod(), signal));
 
     assertThat(code).isEqualTo(Code.UNAVAILABLE);
+    hold.heal();
+    assertThat(catchApiException(() -> east.getClient().sendSignal(signal)).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void terminationThatNamesARunWhichTheNewSiteHasClosedIsRefused(boolean isCompleted) {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.isolate();
+    west.getClient().failOverByForce();
+    if (isCompleted) {
+      west.startWorker();
+      sendSignal(west, "release");
+      west.getClient().awaitResult(WORKFLOW_ID);
+    } else {
+      west.getClient().terminateWorkflow(WORKFLOW_ID);
+    }
+    var request =
+        requests.createTerminate(WORKFLOW_ID).toBuilder()
+            .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId))
+            .build();
+
+    assertThat(awaitCode(WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(), request))
+        .isEqualTo(Code.NOT_FOUND);
   }
 
   @Test

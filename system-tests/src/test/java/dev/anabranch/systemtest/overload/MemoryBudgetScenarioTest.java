@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ReadBranchRequest;
-import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.server.partition.context.PartitionMetrics;
 import dev.anabranch.server.partition.context.PartitionOptions;
 import dev.anabranch.simulator.client.ApiChannel;
 import dev.anabranch.simulator.environment.BackgroundTaskHold;
@@ -14,7 +14,6 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.Step;
-import dev.anabranch.systemtest.fixture.LiveObjects;
 import dev.anabranch.systemtest.fixture.MemoryFixture;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -77,7 +76,7 @@ final class MemoryBudgetScenarioTest {
                   .setTaskQueue(TaskQueue.newBuilder().setName("unpolled"))
                   .build());
       scenario.runFor(Duration.ofMillis(10));
-      LiveObjects resetRuns = new LiveObjects(RunStarted.class);
+      double earlierCount = east.getCounterTotal(PartitionMetrics.DECIDED_TRANSITIONS);
 
       var method = WorkflowServiceGrpc.getResetWorkflowExecutionMethod();
       var resets =
@@ -86,7 +85,8 @@ final class MemoryBudgetScenarioTest {
               .toList();
       scenario.runFor(Duration.ofMillis(90));
 
-      assertThat(resetRuns.countNewInstances()).isBetween(1L, 16L);
+      assertThat(east.getCounterTotal(PartitionMetrics.DECIDED_TRANSITIONS) - earlierCount)
+          .isBetween(1.0, 16.0);
       scenario.healFaults();
       assertThat(awaitResults(resets)).hasSameSizeAs(executions);
     }

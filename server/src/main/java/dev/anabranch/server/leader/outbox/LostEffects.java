@@ -3,11 +3,13 @@ package dev.anabranch.server.leader.outbox;
 import com.google.common.collect.Range;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.transition.MessageConfirmed;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.multisite.replication.Watermarks;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.LossVersions;
@@ -52,15 +54,20 @@ final class LostEffects {
     return earliestMillis;
   }
 
-  /** Returns whether {@code confirmed} names an effect from before the loss. */
-  boolean precedesLoss(MessageConfirmed confirmed) {
-    return confirmed.hasEffectId() && confirmed.getEffectId().getFailoverVersion() < lossVersion;
+  /**
+   * Returns whether the effect of {@code confirmed}, a record of {@code transition}, can be lost.
+   */
+  boolean mayBeLost(Transition transition, MessageConfirmed confirmed) {
+    return confirmed.hasEffectId()
+        ? confirmed.getEffectId().getFailoverVersion() < lossVersion
+        : transition.getId().getFailoverVersion() < lossVersion
+            && transition.getTimestampMillis() >= earliestMillis;
   }
 
-  boolean isLost(WorkflowKey target, MessageConfirmed confirmed) {
+  boolean isLost(WorkflowKey target, TransitionId effectId) {
     int partitionIndex = target.getGroupId(watermarksByPartition.size()).index();
-    return precedesLoss(confirmed)
-        && !Watermarks.contains(watermarksByPartition.get(partitionIndex), confirmed.getEffectId());
+    return effectId.getFailoverVersion() < lossVersion
+        && !Watermarks.contains(watermarksByPartition.get(partitionIndex), effectId);
   }
 
   /**

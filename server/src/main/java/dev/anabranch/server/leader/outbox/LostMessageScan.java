@@ -4,43 +4,33 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.message.Outbox;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.transition.MessageConfirmed;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.leader.outbox.LostMessageFinder.LostMessage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the messages of one workflow whose removal from the outbox has outlived their effect.
  * Confined to the partition's loop.
- *
- * <p>Only the last record of each message counts, so a repeated scan finds none that was sent
- * again. The modes of children are omitted, because a later mode replaces an earlier one.
  */
 final class LostMessageScan {
-  /** A message, by the transition that has enqueued it. Its payload is not held in memory. */
-  record LostMessage(String messageId, TransitionId enqueuedId, WorkflowKey target) {}
-
   private final Partition partition;
   private final WorkflowKey key;
   private final LostEffects effects;
-  private final Map<String, LostMessage> candidatesById = new LinkedHashMap<>();
-  private final Set<String> enqueuedIds = new HashSet<>();
+
+  private final LostMessageFinder finder;
 
   LostMessageScan(Partition partition, WorkflowKey key, LostEffects effects) {
     this.partition = partition;
     this.key = key;
     this.effects = effects;
+    this.finder = new LostMessageFinder(key.namespaceId(), effects);
   }
 
   /** Returns the messages in the order in which they were enqueued. Call it once. */
@@ -58,11 +48,7 @@ final class LostMessageScan {
                 isCandidate
                     ? BranchScan.scanBranch(partition, key, this::visitPage)
                     : completedFuture(null))
-        .thenApply(
-            _ ->
-                candidatesById.values().stream()
-                    .filter(message -> !enqueuedIds.contains(message.messageId()))
-                    .toList());
+        .thenApply(_ -> finder.listLostMessages());
   }
 
   /** Returns {@code lost} to the outbox. */
@@ -106,38 +92,17 @@ final class LostMessageScan {
           Transition transition = StoredRows.parseRow(Transition.parser(), row);
           isFound[0] =
               transition.getRecordsList().stream()
-                  .anyMatch(record -> effects.precedesLoss(record.getMessageConfirmed()));
+                  .anyMatch(
+                      record ->
+                          record.hasMessageConfirmed()
+                              && effects.mayBeLost(transition, record.getMessageConfirmed()));
           return !isFound[0] && transition.getTimestampMillis() >= effects.getEarliestMillis();
         });
     return isFound[0];
   }
 
   private CompletableFuture<Void> visitPage(List<Transition> page) {
-    for (Transition transition : page) {
-      transition.getRecordsList().forEach(record -> visitRecord(transition.getId(), record));
-    }
+    page.forEach(finder::visitTransition);
     return completedFuture(null);
-  }
-
-  private void visitRecord(TransitionId transitionId, TransitionRecord record) {
-    // A child whose result has arrived must not start again.
-    candidatesById.remove(record.getInput().getChildMessageId());
-    if (record.hasMessageEnqueued()) {
-      WorkflowMessage message = record.getMessageEnqueued();
-      candidatesById.remove(message.getId());
-      if (!message.hasChildModeCommand() && !message.hasChildModeReport()) {
-        WorkflowKey target =
-            new WorkflowKey(key.namespaceId(), message.getTarget().getWorkflowId());
-        candidatesById.put(message.getId(), new LostMessage(message.getId(), transitionId, target));
-        enqueuedIds.add(message.getId());
-      }
-    } else if (record.hasMessageConfirmed()) {
-      MessageConfirmed confirmed = record.getMessageConfirmed();
-      enqueuedIds.remove(confirmed.getMessageId());
-      LostMessage candidate = candidatesById.get(confirmed.getMessageId());
-      if (candidate != null && !effects.isLost(candidate.target(), confirmed)) {
-        candidatesById.remove(confirmed.getMessageId());
-      }
-    }
   }
 }

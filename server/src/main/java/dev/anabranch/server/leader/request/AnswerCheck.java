@@ -67,7 +67,8 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
             && (code == Code.OK || code == Code.NOT_FOUND)
             && decision.getContext().formatVersion() >= FormatVersions.VERSION_4
             && policy.target().selectsRun(decision.getRun())
-            && !isNamedCloseFinal();
+            && !isNamedCloseFinal()
+            && !(code == Code.NOT_FOUND && isNamedCloseAfterTails());
     if (observation.failoverVersion() != decision.getFailoverVersion()
         || !(TransitionIds.isNone(observation.tipId())
             || update.isOnWinningBranch(observation.tipId()))
@@ -144,6 +145,14 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
         && !update.mayHavePendingInputs()
         && !awaitedVersions.isEmpty()
         && tipVersion <= Collections.min(awaitedVersions);
+  }
+
+  /** Returns whether the request names a chain whose close wins over every stranded tail. */
+  private boolean isNamedCloseAfterTails() {
+    Decision decision = update.getDecision();
+    return policy.target().namesRun(decision.getRun())
+        && !decision.hasOpenRun()
+        && !update.canTailWin();
   }
 
   private boolean isWorkflowUnknown() {

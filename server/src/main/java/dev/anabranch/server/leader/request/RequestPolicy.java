@@ -13,7 +13,9 @@ public record RequestPolicy(
     StopKind stopKind,
     String signalRequestId,
     boolean canTargetBeStranded) {
-  public static final RequestPolicy SINGLE_SITE = forSignal(RunSelector.CURRENT_RUN, "");
+  public static final RequestPolicy SINGLE_SITE =
+      new RequestPolicy(
+          RequestDurability.SINGLE_SITE, RunSelector.CURRENT_RUN, StopKind.NONE, "", true);
   public static final RequestPolicy CONTROL_OPERATION =
       forControlOperation(RunSelector.CURRENT_RUN);
 
@@ -39,7 +41,8 @@ public record RequestPolicy(
   }
 
   public static RequestPolicy forSignal(RunSelector target, String requestId) {
-    return new RequestPolicy(RequestDurability.SINGLE_SITE, target, StopKind.NONE, requestId, true);
+    return new RequestPolicy(
+        RequestDurability.CONFIRMED_NOT_FOUND, target, StopKind.NONE, requestId, true);
   }
 
   public static RequestPolicy forControlOperation(RunSelector target) {

@@ -2,6 +2,8 @@ package dev.anabranch.server.leader.request;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.rpc.Code;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>A start or a signal only decides. Its refusal also passes the last stage if an earlier attempt
- * can be stranded, or if the namespace confirms every write.
+ * can be stranded, if it tells the sender of a signal that a run has closed, or if the namespace
+ * confirms every write.
  */
 public final class WorkflowRequest {
   private final Partition partition;
@@ -80,7 +83,7 @@ public final class WorkflowRequest {
         .get()
         .exceptionallyCompose(
             failure ->
-                needsConfirmedRefusal()
+                needsConfirmedRefusal(failure)
                     ? confirmOutcome(() -> CompletableFuture.failedFuture(failure), stopResponse)
                     : CompletableFuture.failedFuture(failure));
   }
@@ -200,10 +203,17 @@ public final class WorkflowRequest {
                     .thenApply(_ -> answer.outcome().getResponse()));
   }
 
-  private boolean needsConfirmedRefusal() {
-    return observation != null
-        && (observation.isReconciling()
-            || partition.getConfirmations().hasMultiSiteDurability(key.namespaceId()));
+  private boolean needsConfirmedRefusal(Throwable failure) {
+    if (observation == null) {
+      return false;
+    }
+    boolean reportsClose =
+        policy.durability() == RequestDurability.CONFIRMED_NOT_FOUND
+            && ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+            && !TransitionIds.isNone(observation.tipId());
+    return reportsClose
+        || observation.isReconciling()
+        || partition.getConfirmations().hasMultiSiteDurability(key.namespaceId());
   }
 
   private Observation recordObservation(WorkflowTransaction update) {

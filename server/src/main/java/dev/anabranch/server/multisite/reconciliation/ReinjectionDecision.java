@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.protocol.state.RunState;
@@ -19,7 +20,6 @@ import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.store.WorkflowKey;
-import io.temporal.api.history.v1.HistoryEvent;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,20 +58,21 @@ final class ReinjectionDecision {
       if (!reinjectedIds.add(input.getReceipt().getInputId())) {
         continue;
       }
-      List<HistoryEvent> events = List.of();
+      ResetBase closedRun = ResetBase.NONE;
       if (ReinjectionHandler.reopensRun(decision, input)) {
         if (history == null || !history.isCurrent(update)) {
           return Outcome.REQUIRES_HISTORY;
         }
-        events = history.events();
+        closedRun = history.toResetBase();
       }
       update.salvageStepsBefore(input.getReceipt().getOriginId());
       if (precedesClose && overflowsBuffer(decision.getRun(), input)) {
         return Outcome.BUFFER_FULL;
       }
       InputDisposition disposition =
-          ReinjectionHandler.reinjectInput(decision, input, update::findInput, events, lossVersion);
-      boolean hasReadHistory = !events.isEmpty();
+          ReinjectionHandler.reinjectInput(
+              decision, input, update::findInput, closedRun, lossVersion);
+      boolean hasReadHistory = !closedRun.events().isEmpty();
       Futures.runOnSuccess(
           update.getCommit(), () -> countDisposition(context, key, disposition, hasReadHistory));
     }
