@@ -21,7 +21,7 @@ sends the same update on purpose. The server receives the same bytes in the same
 
 | Option | Result |
 | --- | --- |
-| Treat an equal request with a random UUID as a retry | Built in the commit "Answer an equal update from any chain", and removed in the next. `reusedUpdateIdRunsInTheNextChain` failed: a program that uses an order's UUID as its update ID loses the update without any fault, and is told that it succeeded |
+| Treat an equal request with a random UUID as a retry | Built in 54661db5, and removed in f888136b. `reusedUpdateIdRunsInTheNextChain` failed: a program that uses an order's UUID as its update ID loses the update without any fault, and is told that it succeeded |
 | Use `Request.request_id` | The Java SDK 1.42 sets it only inside a Nexus operation |
 | Record that the response has left | Not built. It costs a transition per update, and a response can be lost after it has left |
 | Record that the client has acknowledged the response | Not built. A crash before that record discards a new update, and a proxy acknowledges for its client |
