@@ -74,3 +74,18 @@ rates is 27 to 35 ms.
 
 Fairness across partitions under a backlog is tested only in the simulator (`MatchingTest`). No run had 1.2 million stranded events or long
 histories at this size.
+
+## Frames by node and partition count
+
+The simulator at 0551d100, three sites and 60 workers, one run each. It starts 1,000 workflows of one activity per second, whatever the size of the site.
+The counts are of frames that the active site sends. They show no CPU time, and a fixed total rate gives larger sites smaller batches.
+
+| Nodes | Partitions | Data frames per workflow | Their KB | Replication frames per workflow | Their KB | Idle frames per node and second |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 128 | 16.1 | 13.8 | 3.3 | 1.6 | 360 |
+| 10 | 128 | 24.2 | 15.2 | 3.4 | 1.6 | 204 |
+| 30 | 128 | 26.6 | 15.6 | 3.5 | 1.7 | 121 |
+| 10 | 1,024 | 29.7 | 15.8 | 6.9 | 2.2 | 751 |
+| 30 | 1,024 | 36.2 | 16.2 | 6.8 | 2.2 | 430 |
+
+On 30 nodes, 1,024 partitions cost 36% more data frames than 128, and twice the replication frames.

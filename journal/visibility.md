@@ -60,3 +60,20 @@ by far. Times are p50 / p99 in ms, from the first round of one run each, with th
 On that guest the wide ranges still missed, and got slower with each round (5%: 107, 121, 132 and 166 ms at p99), because the live starts
 match nothing and sort first. With a guest per node, the same workload stays below 100 ms except in its first 300 queries;
 docs/visibility.md has those figures. A second, larger probe might help ranges of 3 to 25%, and was not tried.
+
+## One million runs on one node
+
+0551d100, one node with 16 partitions and a heap of 2 GiB. It shared three cores with the client, which also sent 200 signals per second.
+One run, with every answer checked. A test ran on the same cores during the first phases. Each time above a second has one or two samples.
+
+| Call | Median |
+| --- | --- |
+| Count by type and `Running`, 800,000 matches | Timed out after 9.5 s, with `UNAVAILABLE`, which SDKs retry |
+| Count by type and keyword | 3.6 s |
+| Count of an integer range with the 20,000 oldest runs | 6.5 s |
+| First page of that range | 7.6 s |
+| First page without a filter | 8 ms |
+| Lookup by workflow ID | 4 ms |
+| The same beside eight full scans | 4.8 s |
+| Start of a batch by type and range | 6.6 s |
+| Its 32,000 signals | 38.6 s |
