@@ -1,63 +1,54 @@
 package dev.anabranch.server.multisite.replication;
 
-import com.google.rpc.Code;
-import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.cluster.runtime.ScheduledTask;
-import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.replication.SiteWatermarks;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
- * The timeouts of a partition's replication calls to one site. They grow with the round trip of the
- * last watermark exchange, so that a slow link causes lag and no failure. A late response counts
- * too, and a site that sends none is still suspected early. Confined to the partition's loop.
+ * The timeouts of a partition's replication calls to one site. After an exchange has timed out, a
+ * probe with a long timeout measures the round trip, and the timeouts grow with it. A slow link
+ * thus causes lag, and a silent site is still suspected early. Confined to the partition's loop.
  */
 final class CallTimeouts {
   private static final Duration MIN_EXCHANGE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_SEGMENT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration MAX_ROUND_TRIP = Duration.ofMinutes(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMinutes(1);
 
   private final ReplicationSession session;
-  private final Runnable lateResponseListener;
-  private Duration roundTrip = Duration.ZERO;
+  private final String site;
+  private long roundTripNanos;
+  private boolean isProbing;
 
-  CallTimeouts(ReplicationSession session, Runnable lateResponseListener) {
-    this.lateResponseListener = lateResponseListener;
+  CallTimeouts(ReplicationSession session, String site) {
     this.session = session;
+    this.site = site;
   }
 
   Duration getExchangeTimeout() {
-    return MIN_EXCHANGE_TIMEOUT.plus(roundTrip.multipliedBy(2));
+    return MIN_EXCHANGE_TIMEOUT.plusNanos(2 * roundTripNanos);
   }
 
   Duration getSegmentTimeout() {
-    return MIN_SEGMENT_TIMEOUT.plus(roundTrip.multipliedBy(2));
+    return MIN_SEGMENT_TIMEOUT.plusNanos(2 * roundTripNanos);
   }
 
-  /**
-   * Starts {@code call} with a long timeout, and measures its round trip. The result fails after
-   * {@link #getExchangeTimeout}.
-   */
-  <R> CompletableFuture<R> measureExchange(Function<Duration, CompletableFuture<R>> call) {
-    long startNanos = session.getMonotonicNanos();
-    CompletableFuture<R> result = new CompletableFuture<>();
-    ScheduledTask timeoutTask =
-        session.schedule(
-            getExchangeTimeout(),
-            () ->
-                result.completeExceptionally(
-                    new ApiException(Code.UNAVAILABLE, "The watermark exchange timed out.")));
+  void recordExchange(long startNanos) {
+    roundTripNanos = Math.min(roundTripNanos, session.getMonotonicNanos() - startNanos);
+  }
+
+  void recordFailedExchange(long startNanos) {
+    long nowNanos = session.getMonotonicNanos();
+    if (isProbing || nowNanos - startNanos < MIN_EXCHANGE_TIMEOUT.toNanos()) {
+      return;
+    }
+    isProbing = true;
+    SiteWatermarks probe =
+        SiteWatermarks.newBuilder().setSite(session.getLocalSite()).setPartial(true).build();
     session.continueWith(
-        call.apply(MAX_ROUND_TRIP),
-        response -> {
-          roundTrip = Duration.ofNanos(session.getMonotonicNanos() - startNanos);
-          if (!result.complete(response)) {
-            lateResponseListener.run();
-          }
+        session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, probe, PROBE_TIMEOUT),
+        _ -> {
+          isProbing = false;
+          roundTripNanos = session.getMonotonicNanos() - nowNanos;
         },
-        result::completeExceptionally);
-    Futures.handleOutcome(result, (_, _) -> timeoutTask.cancel());
-    return result;
+        _ -> isProbing = false);
   }
 }

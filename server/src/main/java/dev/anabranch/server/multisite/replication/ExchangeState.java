@@ -113,7 +113,7 @@ final class ExchangeState {
     return namespaceIds;
   }
 
-  void requireFullExchange() {
+  private void requireFullExchange() {
     remainingPartialExchangeCount = 0;
     logs.listNamespaceIds().forEach(this::markChanged);
     reportsByNamespace.keySet().forEach(this::markChanged);

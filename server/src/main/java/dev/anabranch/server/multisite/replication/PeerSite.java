@@ -82,8 +82,7 @@ final class PeerSite {
     this.nextLagReportNanos = session.getMonotonicNanos();
     this.peers = peers;
     this.segmentPermits = new SegmentPermits(session, site, backlogWindow);
-    // A delayed request can end the idle heartbeat at the peer.
-    this.timeouts = new CallTimeouts(session, exchangeState::requireFullExchange);
+    this.timeouts = new CallTimeouts(session, site);
     this.coveredWatermarks = new CoveredWatermarks(logs);
     this.metrics = session.context().metrics().getPeer(site);
   }
@@ -415,12 +414,16 @@ final class PeerSite {
   }
 
   private void callExchange(SiteWatermarks request, Consumer<SiteWatermarks> onResponse) {
+    long startNanos = session.getMonotonicNanos();
     session.continueWith(
-        timeouts.measureExchange(
-            timeout ->
-                session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, timeout)),
-        onResponse,
+        session.callPeer(
+            site, ReplicationMethods.EXCHANGE_WATERMARKS, request, timeouts.getExchangeTimeout()),
+        response -> {
+          timeouts.recordExchange(startNanos);
+          onResponse.accept(response);
+        },
         error -> {
+          timeouts.recordFailedExchange(startNanos);
           handleCallFailure(error);
           scheduleExchange(RETRY_DELAY);
         });
