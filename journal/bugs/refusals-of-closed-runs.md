@@ -19,3 +19,11 @@ No tail can reopen that run, so `NOT_FOUND` is true, and the termination now get
 | Refuse, and keep only that chain closed | A refused request would still make an accepted signal late |
 
 `LagWindowRefusalTest` has both cases.
+
+## An applied update was refused after a deletion
+
+Of the 6,000 simulator seeds from 2000001, two failed at 9d3db4b1. In seed 2003142 a run took an update and continued as new, a client deleted the successor, and the update's retry got `NOT_FOUND`.
+Its outcome was still stored. The lookup started from the current run, and there was none. It now starts from the deleted run. `UpdateAcrossChainsTest` has the case.
+
+Seed 2003470 was an error of `SignalDeliveryInvariant`. A terminating start rolled back, its retry won, and only another losing branch recorded the rollback.
+The invariant required that record on the winner too, although the winner has the start itself. It now accepts a run that the same request has started.

@@ -3,6 +3,7 @@ package dev.anabranch.simulator.ledger;
 import static com.google.common.base.Verify.verify;
 
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
@@ -103,6 +104,13 @@ public final class WorkflowTree {
     Set<String> inputIds =
         collectInputIds(getLosingTransitions(), input -> !winningIds.contains(input.getOriginId()));
     inputIds.removeAll(collectInputIds(winners, _ -> true));
+    // The winning retry of a lost start has no receipt either.
+    winners.stream()
+        .flatMap(transition -> transition.getRecords().stream())
+        .filter(TransitionRecord::hasRunStarted)
+        .forEach(
+            record ->
+                inputIds.remove(InputIds.forLostStart(record.getRunStarted().getRequestId())));
     return inputIds;
   }
 

@@ -9,10 +9,12 @@ import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.client.TextPayloads;
 import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.simulator.worker.Step;
 import dev.anabranch.systemtest.fixture.DeclaredLoss;
 import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +139,23 @@ class UpdateAcrossChainsTest extends ThreeSiteFixture {
 
     finishScenario();
     assertThat(listDroppedChains()).hasSize(1);
+  }
+
+  @Test
+  void retryGetsItsOutcomeAfterTheSuccessorOfItsRunWasDeleted() {
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    String runId =
+        east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE, new Step.ContinueAsNew());
+    sendUpdate(east, createUpdate(CHOSEN_ID));
+    sendSignal(east, "release");
+    scenario.runFor(Duration.ofSeconds(1));
+    String successorRunId = getCurrentRunId(east);
+    assertThat(successorRunId).isNotEqualTo(runId);
+    deleteRun(east, successorRunId);
+
+    assertThat(sendUpdate(east, createUpdate(CHOSEN_ID))).isEqualTo(runId);
+    assertThat(catchApiException(() -> sendUpdate(east, createUpdate("new"))).getCode())
+        .isEqualTo(Code.NOT_FOUND);
   }
 
   private void loseWrites(Runnable writer) {

@@ -99,7 +99,7 @@ final class UpdateAdmission {
 
   private Attempt decideAttempt(WorkflowTransaction update) {
     List<String> keys =
-        new ArrayList<>(UpdateIndex.listKeys(update.getDecision().getRun(), updateId));
+        new ArrayList<>(UpdateIndex.listKeys(getLastRun(update.getDecision()), updateId));
     RequestResult receipt = null;
     if (canHaveReceipt()) {
       keys.add(receiptKey);
@@ -127,10 +127,17 @@ final class UpdateAdmission {
         && (start == null || accepted != null || receipt.getStarted())) {
       return new Location(StartResult.fromStored(receipt), accepted, /* isCurrentChain= */ false);
     }
+    RunState lastRun = getLastRun(decision);
     UpdateDelivery delivery =
-        isForChainOf(run) && !Updates.hasUpdate(run, updateId)
-            ? UpdateIndex.findDelivery(run, updateId, table)
+        isForChainOf(lastRun) && !Updates.hasUpdate(run, updateId)
+            ? UpdateIndex.findDelivery(lastRun, updateId, table)
             : null;
+    if (delivery != null && !decision.hasRun()) {
+      return new Location(
+          StartResult.fromRun(lastRun, /* started= */ false),
+          delivery,
+          /* isCurrentChain= */ false);
+    }
     boolean isStored =
         isRepeat
             || delivery != null
@@ -155,6 +162,16 @@ final class UpdateAdmission {
           decision, receiptKey, result.toStored().toBuilder().setOriginRunId(originRunId).build());
     }
     return new Location(result, delivery, /* isCurrentChain= */ true);
+  }
+
+  /**
+   * The predecessors of a deleted run still answer for their updates, unless the call starts a
+   * chain.
+   */
+  private RunState getLastRun(Decision decision) {
+    return decision.hasRun() || start != null
+        ? decision.getRun()
+        : decision.getState().getDeletedRun();
   }
 
   private boolean canRetryReachOtherChain(Decision decision) {
