@@ -33,7 +33,8 @@ final class LostMessageFinder {
   private final LostEffects effects;
   private final Map<String, LostMessage> candidatesById = new LinkedHashMap<>();
   private final Set<String> enqueuedIds = new HashSet<>();
-  private final Set<String> idsWithoutSuccess = new HashSet<>();
+  private final Set<String> uncertainIds = new HashSet<>();
+private final Set<String> idsWithoutSuccess = new HashSet<>();
   private final Map<Long, String> idsByInitiatedEventId = new HashMap<>();
 
   LostMessageFinder(String namespaceId, LostEffects effects) {
@@ -41,7 +42,10 @@ final class LostMessageFinder {
     this.effects = effects;
   }
 
-  List<LostMessage> listLostMessages() {
+  /** Returns whether the target of {@code message} can have it after all. */
+boolean isLossUncertain(LostMessage message) { return uncertainIds.contains(message.messageId()); }
+
+List<LostMessage> listLostMessages() {
     return candidatesById.values().stream()
         .filter(message -> !enqueuedIds.contains(message.messageId()))
         .toList();
@@ -64,6 +68,7 @@ final class LostMessageFinder {
 
   private void visitMessage(TransitionId transitionId, WorkflowMessage message) {
     String messageId = message.getId();
+uncertainIds.remove(messageId);
     candidatesById.remove(messageId);
     if (message.hasChildModeCommand() || message.hasChildModeReport()) {
       return;
@@ -87,9 +92,7 @@ final class LostMessageFinder {
             && (confirmed.hasEffectId()
                 ? effects.isLost(candidate.target(), confirmed.getEffectId())
                 : !lacksSuccess && effects.mayBeLost(transition, confirmed));
-    if (!isLost) {
-      candidatesById.remove(messageId);
-    }
+    if (!isLost) { candidatesById.remove(messageId); } else if (!confirmed.hasEffectId()) { uncertainIds.add(messageId); }
   }
 
   /** Returns the Initiated event of the message whose success {@code event} reports, or else 0. */
