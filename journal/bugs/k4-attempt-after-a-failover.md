@@ -7,4 +7,6 @@
   learned of the failover. A second gap, W21: a displaced refusal was forgotten after 15 minutes.
 - **Fix.** A call carries [a checkpoint that provably precedes its sending](../refusals-after-retries.md#which-calls-to-probe). No time limit remains.
 - **Test.** `AttemptAcrossFailoverTest` and `AbandonedAttemptScenarioTest`.
+- **Real processes.** A raw HTTP/2 client held a signal through its retry's refusal and a graceful failover, and cancelled it 500 ms after sending it. Release 0.3.0 delivered
+  the signal. The fix sent a ping and did not. The cost of the probes under load was not measured.
 - **Remains, as a limit of the design.** An HTTP/2 proxy answers the probe itself. gRPC's timeout is relative, so the server cannot then tell an old attempt from a new one.
