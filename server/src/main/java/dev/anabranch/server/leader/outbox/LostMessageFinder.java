@@ -34,7 +34,7 @@ final class LostMessageFinder {
   private final Map<String, LostMessage> candidatesById = new LinkedHashMap<>();
   private final Set<String> enqueuedIds = new HashSet<>();
   private final Set<String> uncertainIds = new HashSet<>();
-private final Set<String> idsWithoutSuccess = new HashSet<>();
+  private final Set<String> idsWithoutSuccess = new HashSet<>();
   private final Map<Long, String> idsByInitiatedEventId = new HashMap<>();
 
   LostMessageFinder(String namespaceId, LostEffects effects) {
@@ -43,9 +43,11 @@ private final Set<String> idsWithoutSuccess = new HashSet<>();
   }
 
   /** Returns whether the target of {@code message} can have it after all. */
-boolean isLossUncertain(LostMessage message) { return uncertainIds.contains(message.messageId()); }
+  boolean isLossUncertain(LostMessage message) {
+    return uncertainIds.contains(message.messageId());
+  }
 
-List<LostMessage> listLostMessages() {
+  List<LostMessage> listLostMessages() {
     return candidatesById.values().stream()
         .filter(message -> !enqueuedIds.contains(message.messageId()))
         .toList();
@@ -68,7 +70,7 @@ List<LostMessage> listLostMessages() {
 
   private void visitMessage(TransitionId transitionId, WorkflowMessage message) {
     String messageId = message.getId();
-uncertainIds.remove(messageId);
+    uncertainIds.remove(messageId);
     candidatesById.remove(messageId);
     if (message.hasChildModeCommand() || message.hasChildModeReport()) {
       return;
@@ -92,7 +94,11 @@ uncertainIds.remove(messageId);
             && (confirmed.hasEffectId()
                 ? effects.isLost(candidate.target(), confirmed.getEffectId())
                 : !lacksSuccess && effects.mayBeLost(transition, confirmed));
-    if (!isLost) { candidatesById.remove(messageId); } else if (!confirmed.hasEffectId()) { uncertainIds.add(messageId); }
+    if (!isLost) {
+      candidatesById.remove(messageId);
+    } else if (!confirmed.hasEffectId()) {
+      uncertainIds.add(messageId);
+    }
   }
 
   /** Returns the Initiated event of the message whose success {@code event} reports, or else 0. */

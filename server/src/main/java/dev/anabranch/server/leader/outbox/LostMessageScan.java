@@ -64,18 +64,22 @@ final class LostMessageScan {
                         throw Failures.createBranchChangedError(key);
                       }
                       if (!isLeftToChildCheck(lost, update.getDecision().getState())) {
-messages.forEach(message -> Outbox.repeatMessage(update.getDecision(), message)); }
+                        messages.forEach(
+                            message -> Outbox.repeatMessage(update.getDecision(), message));
+                      }
                       return true;
                     }))
         .thenApply(_ -> null);
   }
 
   /** {@link PendingChildCheck} asks each child that a parent still awaits, which writes nothing. */
-private boolean isLeftToChildCheck(LostMessage lost, WorkflowState state) {
-return finder.isLossUncertain(lost) && ChildRestarts.listConfirmedChildren(state).stream().anyMatch(child -> child.getMessageId().equals(lost.messageId()));
-}
+  private boolean isLeftToChildCheck(LostMessage lost, WorkflowState state) {
+    return finder.isLossUncertain(lost)
+        && ChildRestarts.listConfirmedChildren(state).stream()
+            .anyMatch(child -> child.getMessageId().equals(lost.messageId()));
+  }
 
-/** The result is empty if the transition has been purged since the scan. */
+  /** The result is empty if the transition has been purged since the scan. */
   private static List<WorkflowMessage> readMessages(WorkflowRows rows, LostMessage lost) {
     Transition transition = rows.findTransition(lost.enqueuedId());
     if (transition == null) {
