@@ -300,6 +300,11 @@ public final class WorkflowStore implements Partition {
   }
 
   @Override
+  public void setDeadlineGuard(DeadlineGuard guard) {
+    timerService.setGuard(guard);
+  }
+
+  @Override
   public void addStateListener(StateListener listener) {
     writer.addListener(listener);
   }
