@@ -6,7 +6,6 @@ import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
-import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.ApiException;
@@ -60,18 +59,6 @@ public final class ActivityTaskHandler {
                     .setIdentity(identity)
                     .setRequestId(requestId)));
     return Optional.of(ActivityPollResponses.buildResponse(decision, scheduledEventId));
-  }
-
-  /** Calls {@link #releaseAttempt} for each attempt that runs under {@code requestId}. */
-  public static void releaseAttempts(Decision decision, String requestId) {
-    for (PendingActivity activity : decision.getRun().getActivitiesList()) {
-      if (decision.hasOpenRun()
-          && Activities.isRunning(activity)
-          && activity.getRequestId().equals(requestId)) {
-        var task = ActivityPollResponses.buildResponse(decision, activity.getScheduledEventId());
-        releaseAttempt(decision, TaskTokens.parseToken(task.getTaskToken()));
-      }
-    }
   }
 
   /** Undoes the start of an attempt that no worker received. */

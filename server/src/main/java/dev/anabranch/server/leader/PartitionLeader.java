@@ -3,7 +3,6 @@ package dev.anabranch.server.leader;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
-import dev.anabranch.server.leader.migration.DroppedInputBackfill;
 import dev.anabranch.server.leader.migration.RollbackMigration;
 import dev.anabranch.server.multisite.reconciliation.PartitionReconciliation;
 import dev.anabranch.server.multisite.replication.PartitionEpochs;
@@ -129,7 +128,6 @@ public final class PartitionLeader implements GroupLeader {
     if (stored.lastRollbackSequence() > 0) {
       new RollbackMigration(store).start();
     }
-    new DroppedInputBackfill(store).start();
     replication.start(reconciliation.getTransitionSink());
     return this;
   }

@@ -104,7 +104,4 @@ public interface Partition {
 
   /** Call it from the service's factory. */
   void addStateListener(StateListener listener);
-
-  /** Call it from the service's factory. */
-  void setDeadlineGuard(DeadlineGuard guard);
 }

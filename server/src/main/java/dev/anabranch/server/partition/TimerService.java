@@ -16,10 +16,8 @@ import dev.anabranch.server.partition.timer.TimerQueue;
 import dev.anabranch.server.partition.timer.TimerRow;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -49,8 +47,6 @@ final class TimerService {
   private final Map<String, Wakeup> wakeups = new HashMap<>();
   private final Map<String, Long> writableSinceMillis = new HashMap<>();
 
-  private DeadlineGuard guard = (_, _, _, _) -> null;
-
   private record Wakeup(long timeMillis, ScheduledTask task) {}
 
   TimerService(WorkflowStore store, TimerIndex index) {
@@ -59,10 +55,6 @@ final class TimerService {
     this.context = store.getContext();
     this.lease = store.getWriteLease();
     this.index = index;
-  }
-
-  void setGuard(DeadlineGuard guard) {
-    this.guard = guard;
   }
 
   void start() {
@@ -159,25 +151,17 @@ final class TimerService {
     if (!prepareToFire(queue, row, entry)) {
       return CompletableFuture.completedFuture(null);
     }
-    return fireAfterCheck(queue, row, entry.getKey(), new HashSet<>());
-  }
-
-  private CompletableFuture<Void> fireAfterCheck(
-      TimerQueue queue, TimerRow row, WorkflowKey key, Set<String> checkedClaimIds) {
-    OperationQueues.Action<Void> action =
-        (entry, inputs) -> {
-          if (prepareToFire(queue, row, entry)) {
-            CompletableFuture<?> check =
-                guard.checkDueAttempts(
-                    key, entry.getState().getRun(), context.getWallClockMillis(), checkedClaimIds);
-            if (check != null) {
-              return check.thenCompose(_ -> fireAfterCheck(queue, row, key, checkedClaimIds));
-            }
-            fireDeadlines(row, entry, inputs);
-          }
-          return CompletableFuture.completedFuture(null);
-        };
-    return store.getQueues().submitOperation(key, List.of(), action);
+    return store
+        .getQueues()
+        .submitOperation(
+            entry.getKey(),
+            List.of(),
+            (current, inputs) -> {
+              if (prepareToFire(queue, row, current)) {
+                fireDeadlines(row, current, inputs);
+              }
+              return CompletableFuture.completedFuture(null);
+            });
   }
 
   /** Returns whether a deadline can fire now. Otherwise it moves, deletes or parks the row. */

@@ -300,11 +300,6 @@ public final class WorkflowStore implements Partition {
   }
 
   @Override
-  public void setDeadlineGuard(DeadlineGuard guard) {
-    timerService.setGuard(guard);
-  }
-
-  @Override
   public void addStateListener(StateListener listener) {
     writer.addListener(listener);
   }

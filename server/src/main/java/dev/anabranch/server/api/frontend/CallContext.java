@@ -174,11 +174,6 @@ public final class CallContext {
     serverOptions = options;
   }
 
-  /** Sets the ID under which the leader starts the tasks of this call's response. */
-  void setCallId(String callId) {
-    serverOptions = new ServerCallOptions(callId, "");
-  }
-
   ServerCallOptions getServerOptions() {
     return serverOptions;
   }

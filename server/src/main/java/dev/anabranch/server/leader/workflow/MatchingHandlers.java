@@ -4,6 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
 import com.google.rpc.Code;
+import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.FindTaskRequest;
 import dev.anabranch.protocol.matching.Poller;
@@ -11,12 +15,15 @@ import dev.anabranch.protocol.matching.ReleaseTaskRequest;
 import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.store.WorkflowKey;
+import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -71,7 +78,6 @@ final class MatchingHandlers {
     String claimId = request.getPoller().getClaimId();
     WorkflowKey key = new WorkflowKey(queue.namespaceId(), request.getWorkflowId());
     Partition partition = leader.partition();
-    leader.taskStarter().getClaims().closeClaim(claimId);
     if (queue.isActivityQueue()) {
       return findActivity(leader, key, claimId);
     }
@@ -83,11 +89,21 @@ final class MatchingHandlers {
   }
 
   static CompletableFuture<Empty> releaseTask(WorkflowLeader leader, ReleaseTaskRequest request) {
-    WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
+    TaskToken token = TaskTokens.parseToken(request.getTaskToken());
+    WorkflowKey key = new WorkflowKey(token.getNamespaceId(), token.getWorkflowId());
     return leader
-        .taskStarter()
-        .getClaims()
-        .releaseTasks(key, request.getClaimId(), request.getKindsList());
+        .partition()
+        .updateWorkflow(
+            key,
+            update -> {
+              if (request.getIsActivity()) {
+                ActivityTaskHandler.releaseAttempt(update.getDecision(), token);
+              } else {
+                WorkflowTaskHandler.handleFailure(
+                    update.getDecision(), token, createUndeliveredFailure());
+              }
+              return Empty.getDefaultInstance();
+            });
   }
 
   /** Returns whether {@code error} concerns the workflow itself, as a quarantine does. */
@@ -102,5 +118,13 @@ final class MatchingHandlers {
     return leader
         .partition()
         .updateWorkflowAndAwait(key, update -> leader.taskStarter().findActivity(update, claimId));
+  }
+
+  private static RespondWorkflowTaskFailedRequest createUndeliveredFailure() {
+    String message = "The poll ended before the workflow task could be delivered.";
+    return RespondWorkflowTaskFailedRequest.newBuilder()
+        .setCause(WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_STICKY_TASK_QUEUE)
+        .setFailure(Errors.createServerFailure(message, /* nonRetryable= */ false))
+        .build();
   }
 }

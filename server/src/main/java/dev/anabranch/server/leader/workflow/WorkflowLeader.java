@@ -48,7 +48,6 @@ record WorkflowLeader(
             new AncestorGate(partition, backlog, ancestors),
             dispatcher);
     partition.addStateListener(backlog);
-    partition.setDeadlineGuard(taskStarter.getClaims());
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
     RefusalTable refusals = new RefusalTable(partition.getSession());
     return new WorkflowLeader(

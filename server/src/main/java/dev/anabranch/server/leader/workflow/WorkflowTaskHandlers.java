@@ -123,8 +123,9 @@ final class WorkflowTaskHandlers {
         RespondWorkflowTaskCompletedResponse.newBuilder()
             .setResetHistoryEventId(completion.resetHistoryEventId());
     String versionId = VersionIds.fromOptions(request.getDeploymentOptions());
-    boolean forbidsEagerTasks = forbidsEagerTasks(call, update.getDecision());
-    if (!forbidsEagerTasks
+    boolean requiresPermit =
+        call.getTaskStarter().getAncestorGate().requiresPermit(update.getDecision());
+    if (!requiresPermit
         && !call.isRelayed()
         && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
       update.salvageSteps();
@@ -141,7 +142,7 @@ final class WorkflowTaskHandlers {
     if (!keepsRun
         || !isSameRun
         // A forced task continues a local activity, which a refusal would repeat.
-        || (forbidsEagerTasks && !request.getForceCreateNewWorkflowTask())
+        || (requiresPermit && !request.getForceCreateNewWorkflowTask())
         || !request.getReturnNewWorkflowTask()
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());
@@ -153,11 +154,6 @@ final class WorkflowTaskHandlers {
             ? starter.startHeartbeatTask(update, request.getIdentity(), call.getCallId())
             : starter.startWorkflowTask(update, request.getIdentity(), call.getCallId(), true);
     return nextTask.thenApply(task -> addWorkflowTask(response, task));
-  }
-
-  private static boolean forbidsEagerTasks(LeaderCall call, Decision decision) {
-    return call.getTaskStarter().getClaims().isClosed(call.getCallId())
-        || call.getTaskStarter().getAncestorGate().requiresPermit(decision);
   }
 
   private static boolean canStartEagerly(
