@@ -41,6 +41,8 @@ final class Replica {
   private final ReplicaLog log;
   private final ReplicaRows rows;
   private final @Nullable GlobalLineage lineage;
+  private final PageRepair pageRepair;
+  private final PageScrubber scrubber;
   private final LogTruncator truncator;
   private final EntryApplier applier;
   private final StateTransfer transfer;
@@ -58,7 +60,6 @@ final class Replica {
     this.host = host;
     this.replicaLoop = replicaLoop;
     group = recovered.group();
-    rows = new ReplicaRows(host.store(), group, recovered.applied());
     var loader =
         new EntryLoader(
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
@@ -69,6 +70,15 @@ final class Replica {
             loader,
             host.witness()::isDiskStalled,
             host.options().acceptsDataLoss());
+    rows =
+        new ReplicaRows(
+            host.store(),
+            host.pageStore().getGroupPages(group.getNumber()),
+            log,
+            group,
+            recovered.applied());
+    pageRepair = new PageRepair(host, this, rows);
+    scrubber = new PageScrubber(this, rows.getPages(), host.runtime().getRandom());
     recovered.reconcileDisk(log, rows);
     lineage = group.equals(GroupId.GLOBAL_METADATA) ? new GlobalLineage(host, log) : null;
     truncator = new LogTruncator(log);
@@ -127,6 +137,9 @@ final class Replica {
     sessions.handleTick();
     applier.handleTick(tickNumber);
     log.handleTick();
+    if (!isCatchingUp()) {
+      scrubber.handleTick(tickNumber);
+    }
     stallDetector.handleTick(
         replicatedLog.canPropose(), replicatedLog.getCommitIndex(), log.getLastIndex());
     publishStatus();
@@ -162,12 +175,14 @@ final class Replica {
     replicatedLog.advanceCommit();
     boolean isFollowing = replicatedLog.isFollowing() && transfer.isComplete();
     return !transfer.isApplyPaused()
+        && !(rows.getApplied().hasLastPageWrite() && host.pageStore().isBacklogged())
         && applier.collectEntries(
             replicatedLog.getCommitIndex(), isFollowing, replicaLoop::takeFollowerBatch);
   }
 
   /** Follows the write of the applier's entries to the store. */
   void reportApplied() {
+    rows.getPages().publishWrites();
     sessions.handleApplied(getAppliedIndex());
     // The end of a batch may commit only once this replica's copy is complete.
     long applicableIndex = replicatedLog.getCommitIndex() - applier.getFragmentCount();
@@ -260,6 +275,10 @@ final class Replica {
     return host.options().getMaxEntryBytes();
   }
 
+  PageRepair getPageRepair() {
+    return pageRepair;
+  }
+
   EntryApplier getApplier() {
     return applier;
   }
@@ -312,9 +331,15 @@ final class Replica {
   /** Returns the oldest segment that the replica needs after {@link LogTruncator#truncateLog}. */
   int truncateLog(EntryId flushed, LogTruncator.Checkpoint checkpoint) {
     requestCycle();
-    return isClosed
-        ? Integer.MAX_VALUE
-        : truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), checkpoint);
+    if (isClosed) {
+      return Integer.MAX_VALUE;
+    }
+    // A transfer that began after the checkpoint has a later base, and has deleted those pages.
+    if (flushed.getIndex() >= log.getBaseIndex()) {
+      log.setPagesSyncedIndex(
+          Math.max(flushed.getIndex(), log.getHardState().getPagesSyncedIndex()));
+    }
+    return truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), checkpoint);
   }
 
   /** Stops this replica. Returns the state of the empty one that takes its place. */
@@ -327,7 +352,12 @@ final class Replica {
     if (!keepsVoteFloor) {
       dropped.clearVoteFloor().clearAdmissionFloor();
     }
-    return new RecoveredReplica(group, dropped.build(), new EntryIndex(), rows.getApplied(), false);
+    return new RecoveredReplica(
+        group, dropped.build(), new EntryIndex(), rows.getApplied(), false, null);
+  }
+
+  boolean isLeader() {
+    return replicatedLog.canPropose();
   }
 
   boolean isDropped() {
