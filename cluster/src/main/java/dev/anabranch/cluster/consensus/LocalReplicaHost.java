@@ -5,11 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.witness.DiskWitness;
-import dev.anabranch.cluster.pages.GroupReader;
-import dev.anabranch.cluster.pages.PageStore;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMessageType;
@@ -18,8 +17,6 @@ import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.consensus.ChunkRequest;
-import dev.anabranch.protocol.consensus.PageChunk;
-import dev.anabranch.protocol.consensus.PageRequest;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.RaftMessageBatch;
 import dev.anabranch.protocol.consensus.StateChunk;
@@ -32,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** The {@link ReplicaHost} of a node. It passes each call and message to the group's loop. */
 public final class LocalReplicaHost implements ReplicaHost {
@@ -56,7 +52,7 @@ public final class LocalReplicaHost implements ReplicaHost {
 
   /**
    * Recovers the node's replicas. It blocks while it reads the write-ahead log. The host owns the
-   * directories {@code wal} and {@code pages} of {@code disk} and every key of {@code store}.
+   * directory {@code wal} of {@code disk} and every key of {@code store}.
    */
   public static ReplicaHost open(
       NodeRuntime runtime,
@@ -70,18 +66,12 @@ public final class LocalReplicaHost implements ReplicaHost {
     var writeAheadLog =
         WriteAheadLog.open(
             runtime, disk, options.segmentBytes(), recovery.scan(), options.unreplicated());
-    PageStore pageStore = PageStore.open(runtime, disk);
-    for (RecoveredReplica replica : recovery.replicas()) {
-      PageRecovery.replayPages(replica, writeAheadLog, pageStore);
-    }
-    pageStore.finishReplay(writeAheadLog::getDurablePosition);
     boolean isDiskSuspect = options.restored() || recovery.hasLostRecords();
     var host =
         new HostContext(
             runtime,
             writeAheadLog,
             store,
-            pageStore,
             transport,
             new StoreFlusher(runtime, store),
             new TransferPacer(runtime.getClock(), options.transferBytesPerSecond()),
@@ -113,7 +103,6 @@ public final class LocalReplicaHost implements ReplicaHost {
     host.transport().subscribe(PARTITION_MESSAGES, this::dispatchMessages);
     host.transport().addDisconnectListener(this::dispatchDisconnect);
     host.transport().register(StateTransfer.FETCH_CHUNK, (_, request) -> readChunk(request));
-    host.transport().register(PageFetch.FETCH_PAGES, (_, request) -> readPages(request));
     host.witness().start(new WitnessedReplicas(replicaLoops));
     new Checkpointer(host, replicaLoops).start();
   }
@@ -214,22 +203,16 @@ public final class LocalReplicaHost implements ReplicaHost {
 
   @Override
   public <T> CompletableFuture<T> readLocalReplica(
-      GroupId group, Function<? super GroupReader, T> query) {
+      GroupId group, Function<KeyValueReader, T> query) {
     return callReplica(
-        group,
-        replica ->
-            replica
-                .getPageRepair()
-                .runWithRepair(() -> replica.runQuery(rows -> rows.readCompleteSnapshot(query))));
+        group, replica -> replica.runQuery(rows -> rows.readCompleteSnapshot(query)));
   }
 
   @Override
   public CompletableFuture<GroupSnapshot> openSnapshot(GroupId group) {
     return callReplica(
         group,
-        replica ->
-            CompletableFuture.completedFuture(
-                new ReplicaSnapshot(replica, host.store(), host.pageStore())));
+        replica -> CompletableFuture.completedFuture(new ReplicaSnapshot(replica, host.store())));
   }
 
   @Override
@@ -252,9 +235,7 @@ public final class LocalReplicaHost implements ReplicaHost {
 
   @Override
   public void close() {
-    try (PageStore _ = host.pageStore()) {
-      host.writeAheadLog().close();
-    }
+    host.writeAheadLog().close();
   }
 
   private ReplicaLoop getReplicaLoop(GroupId group) {
@@ -270,29 +251,12 @@ public final class LocalReplicaHost implements ReplicaHost {
   }
 
   private CompletableFuture<StateChunk> readChunk(ChunkRequest request) {
-    return callReplica(
-        parseGroup(request.getGroup()),
-        replica -> replica.runQuery(rows -> rows.readChunk(request)));
-  }
-
-  /** Only a leader repairs its pages for a peer, so that two repairs cannot wait for each other. */
-  private CompletableFuture<PageChunk> readPages(PageRequest request) {
-    return callReplica(
-        parseGroup(request.getGroup()),
-        replica -> {
-          Supplier<CompletableFuture<PageChunk>> query =
-              () -> replica.runQuery(rows -> rows.readPageChunk(request));
-          return replica.isLeader()
-              ? replica.getPageRepair().runWithRepair(query)
-              : query.get().exceptionally(PageRepair::refuseCorruptPages);
-        });
-  }
-
-  private static GroupId parseGroup(int groupNumber) {
-    if (!GroupId.isValidNumber(groupNumber)) {
-      throw new ApiException(Code.INVALID_ARGUMENT, "invalid group number " + groupNumber);
+    if (!GroupId.isValidNumber(request.getGroup())) {
+      throw new ApiException(Code.INVALID_ARGUMENT, "invalid group number " + request.getGroup());
     }
-    return GroupId.fromNumber(groupNumber);
+    return callReplica(
+        GroupId.fromNumber(request.getGroup()),
+        replica -> replica.runQuery(rows -> rows.readChunk(request)));
   }
 
   private void dispatchMessages(NodeId source, RaftMessageBatch batch) {

@@ -1,6 +1,5 @@
 package dev.anabranch.cluster.consensus;
 
-import com.google.common.primitives.ImmutableLongArray;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.consensus.AppliedState;
@@ -40,7 +39,6 @@ final class LogReplay {
   }
 
   RecoveredReplica joinRows(AppliedState applied) {
-    ImmutableLongArray pagePositions = PageRecovery.findReplayPositions(hardState, index, applied);
     long baseIndex = index.getBaseIndex();
     if (index.getTerm(baseIndex) == UNKNOWN_TERM) {
       if (baseIndex == applied.getIndex()) {
@@ -54,7 +52,7 @@ final class LogReplay {
       hardState = hardState.toBuilder().setTerm(applied.getTerm()).clearVotedFor().build();
     }
     boolean isLogUsable = index.containsEntry(applied.getIndex(), applied.getTerm());
-    return new RecoveredReplica(group, hardState, index, applied, isLogUsable, pagePositions);
+    return new RecoveredReplica(group, hardState, index, applied, isLogUsable);
   }
 
   private void replayEntry(long position, LogEntry entry) {

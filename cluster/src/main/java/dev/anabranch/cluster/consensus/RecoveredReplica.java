@@ -1,23 +1,19 @@
 package dev.anabranch.cluster.consensus;
 
-import com.google.common.primitives.ImmutableLongArray;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.HardState;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state from which a replica starts.
  *
  * @param isLogUsable whether {@code index} contains the applied entry. If not, it is discarded.
- * @param pagePositions the log records whose pages must be written again, or null if one is lost
  */
 record RecoveredReplica(
     GroupId group,
     HardState hardState,
     EntryIndex index,
     AppliedState applied,
-    boolean isLogUsable,
-    @Nullable ImmutableLongArray pagePositions) {
+    boolean isLogUsable) {
 
   static RecoveredReplica createEmpty(GroupId group) {
     return new RecoveredReplica(
@@ -25,8 +21,7 @@ record RecoveredReplica(
         HardState.newBuilder().setCreatedEmpty(true).build(),
         new EntryIndex(),
         AppliedState.getDefaultInstance(),
-        true,
-        ImmutableLongArray.of());
+        true);
   }
 
   /** Returns whether the log and the rows together lack entries that the replica once had. */
@@ -43,24 +38,10 @@ record RecoveredReplica(
       log.saveHardState(hardState.toBuilder().setCreatedEmpty(true).build());
     }
     if (hardState.getDropped()
-        && (applied.getIndex() != 0
-            || index.getLastIndex() != 0
-            || !isLogUsable
-            || rows.getPages().getPageCount() > 0)) {
-      log.setPagesSyncedIndex(0);
+        && (applied.getIndex() != 0 || index.getLastIndex() != 0 || !isLogUsable)) {
       log.discardEntries(AppliedState.getDefaultInstance());
       rows.resetRows(AppliedState.getDefaultInstance());
-      return;
-    }
-    if (pagePositions == null) {
-      rows.markPagesLost();
-    } else if (!applied.hasTransfer() && applied.getIndex() > hardState.getPagesSyncedIndex()) {
-      log.setPagesSyncedIndex(applied.getIndex());
-      if (!isLogUsable || !pagePositions.isEmpty()) {
-        log.saveHardState(log.getHardState());
-      }
-    }
-    if (hasLostEntries()) {
+    } else if (hasLostEntries()) {
       log.discardEntries(applied);
     } else if (!isLogUsable) {
       // The store is ahead, so the log has no entry that is missing from it and can commit.

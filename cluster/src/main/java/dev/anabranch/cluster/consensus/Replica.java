@@ -41,8 +41,6 @@ final class Replica {
   private final ReplicaLog log;
   private final ReplicaRows rows;
   private final @Nullable GlobalLineage lineage;
-  private final PageRepair pageRepair;
-  private final PageScrubber scrubber;
   private final LogTruncator truncator;
   private final EntryApplier applier;
   private final StateTransfer transfer;
@@ -60,6 +58,7 @@ final class Replica {
     this.host = host;
     this.replicaLoop = replicaLoop;
     group = recovered.group();
+    rows = new ReplicaRows(host.store(), group, recovered.applied());
     var loader =
         new EntryLoader(
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
@@ -70,15 +69,6 @@ final class Replica {
             loader,
             host.witness()::isDiskStalled,
             host.options().acceptsDataLoss());
-    rows =
-        new ReplicaRows(
-            host.store(),
-            host.pageStore().getGroupPages(group.getNumber()),
-            log,
-            group,
-            recovered.applied());
-    pageRepair = new PageRepair(host, this, rows);
-    scrubber = new PageScrubber(this, rows.getPages(), host.runtime().getRandom());
     recovered.reconcileDisk(log, rows);
     lineage = group.equals(GroupId.GLOBAL_METADATA) ? new GlobalLineage(host, log) : null;
     truncator = new LogTruncator(log);
@@ -137,9 +127,6 @@ final class Replica {
     sessions.handleTick();
     applier.handleTick(tickNumber);
     log.handleTick();
-    if (!isCatchingUp()) {
-      scrubber.handleTick(tickNumber);
-    }
     stallDetector.handleTick(
         replicatedLog.canPropose(), replicatedLog.getCommitIndex(), log.getLastIndex());
     publishStatus();
@@ -175,14 +162,12 @@ final class Replica {
     replicatedLog.advanceCommit();
     boolean isFollowing = replicatedLog.isFollowing() && transfer.isComplete();
     return !transfer.isApplyPaused()
-        && !(rows.getApplied().hasLastPageWrite() && host.pageStore().isBacklogged())
         && applier.collectEntries(
             replicatedLog.getCommitIndex(), isFollowing, replicaLoop::takeFollowerBatch);
   }
 
   /** Follows the write of the applier's entries to the store. */
   void reportApplied() {
-    rows.getPages().publishWrites();
     sessions.handleApplied(getAppliedIndex());
     // The end of a batch may commit only once this replica's copy is complete.
     long applicableIndex = replicatedLog.getCommitIndex() - applier.getFragmentCount();
@@ -275,10 +260,6 @@ final class Replica {
     return host.options().getMaxEntryBytes();
   }
 
-  PageRepair getPageRepair() {
-    return pageRepair;
-  }
-
   EntryApplier getApplier() {
     return applier;
   }
@@ -331,15 +312,9 @@ final class Replica {
   /** Returns the oldest segment that the replica needs after {@link LogTruncator#truncateLog}. */
   int truncateLog(EntryId flushed, LogTruncator.Checkpoint checkpoint) {
     requestCycle();
-    if (isClosed) {
-      return Integer.MAX_VALUE;
-    }
-    // A transfer that began after the checkpoint has a later base, and has deleted those pages.
-    if (flushed.getIndex() >= log.getBaseIndex()) {
-      log.setPagesSyncedIndex(
-          Math.max(flushed.getIndex(), log.getHardState().getPagesSyncedIndex()));
-    }
-    return truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), checkpoint);
+    return isClosed
+        ? Integer.MAX_VALUE
+        : truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), checkpoint);
   }
 
   /** Stops this replica. Returns the state of the empty one that takes its place. */
@@ -352,12 +327,7 @@ final class Replica {
     if (!keepsVoteFloor) {
       dropped.clearVoteFloor().clearAdmissionFloor();
     }
-    return new RecoveredReplica(
-        group, dropped.build(), new EntryIndex(), rows.getApplied(), false, null);
-  }
-
-  boolean isLeader() {
-    return replicatedLog.canPropose();
+    return new RecoveredReplica(group, dropped.build(), new EntryIndex(), rows.getApplied(), false);
   }
 
   boolean isDropped() {

@@ -180,24 +180,6 @@ final class ReplicaLog implements RaftStorage {
     loader.discardResults();
   }
 
-  long getEntryPosition(long entryIndex) {
-    return index.getPosition(entryIndex);
-  }
-
-  long getLastPosition() {
-    return lastPosition;
-  }
-
-  /** Takes effect with the next record of the hard state. */
-  void setPagesSyncedIndex(long entryIndex) {
-    hardState = hardState.toBuilder().setPagesSyncedIndex(entryIndex).build();
-  }
-
-  void savePagesSyncedIndex(long entryIndex) {
-    setPagesSyncedIndex(entryIndex);
-    saveHardState(hardState);
-  }
-
   HardState getHardState() {
     return hardState;
   }
