@@ -114,8 +114,9 @@ public final class WorkflowRouter {
             new OverloadDetector(
                 runtime.getClock(),
                 runtime.getRandom(),
+                runtime.getDataLoops().getFirst()::schedule,
                 matcher::getExpectedWaitMillis,
-                matcher.getBacklogWaits()::getNamespaceWaitMillis,
+                matcher.getBacklogWaits()::getSignaledWaitMillis,
                 writePressure));
   }
 
@@ -226,16 +227,24 @@ public final class WorkflowRouter {
       boolean canClaimPolls) {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     ByteString requestBytes = context.serializeRequest(request);
-    Runnable endCall =
-        admission.admitCall(
-            namespace, key, method, requestBytes.size(), expectedQueues, context.isServerCall());
+    AdmissionController.Admission admitted =
+        admission.admitCall(namespace, key, method, requestBytes.size(), expectedQueues, context);
     if (method.isLongPoll()) {
       context.markLongPoll();
     }
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
-    Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
+    Futures.handleOutcome(call.result, (reply, failure) -> admitted.endCall().run());
     boolean claimsPolls = canClaimPolls && requestBytes.size() <= MAX_CLAIMING_REQUEST_BYTES;
-    Futures.logUnexpectedFailure(call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
+    Futures.handleOutcome(
+        admitted.grant(),
+        (_, refusal) -> {
+          if (refusal == null) {
+            Futures.logUnexpectedFailure(
+                call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
+          } else {
+            call.result.completeExceptionally(refusal);
+          }
+        });
     return call.result.thenApply(WorkflowReply::getResponse);
   }
 
