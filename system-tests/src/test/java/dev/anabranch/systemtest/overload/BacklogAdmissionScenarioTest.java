@@ -3,7 +3,6 @@ package dev.anabranch.systemtest.overload;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Runs;
@@ -12,11 +11,9 @@ import dev.anabranch.server.leader.matching.IntervalMean;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.systemtest.fixture.ManualTasks;
 import dev.anabranch.systemtest.fixture.MemoryFixture;
-import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -53,26 +50,6 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
         .hasSize(START_COUNT - 5)
         .containsOnly(Code.RESOURCE_EXHAUSTED);
     assertThat(collectFailureCodes(kind, "idle")).isEmpty();
-  }
-
-  @Test
-  void admitsTheSignalsOfAnotherQueueAtOnce() {
-    ManualTasks.startWorkflow(scenario, "other", "idle");
-    startWaitingWorkflows();
-    completeDelayedTasks();
-    var request =
-        SignalWorkflowExecutionRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setSignalName("amend");
-    request.getWorkflowExecutionBuilder().setWorkflowId("other");
-
-    for (int burstIndex = 0; burstIndex < 3; burstIndex++) {
-      var signals =
-          sendCalls(200, WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), request.build());
-      scenario.runFor(Duration.ofMillis(200));
-
-      assertThat(signals).allMatch(call -> call.isDone() && !call.isCompletedExceptionally());
-    }
   }
 
   @Test
@@ -125,8 +102,7 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
     completeDelayedTasks();
     takeGuaranteedStarts();
 
-    var repeats =
-        IntStream.range(0, START_COUNT).mapToObj(_ -> sendShortCall(method, request)).toList();
+    var repeats = sendCalls(START_COUNT, method, request);
     scenario.runFor(Duration.ofMillis(50));
 
     assertThat(getFailureCode(firstCall)).isEqualTo(Code.ALREADY_EXISTS);
@@ -202,27 +178,19 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
     return calls.stream()
         .filter(CompletableFuture::isCompletedExceptionally)
         .map(BacklogAdmissionScenarioTest::getFailureCode)
-        // No worker completes an admitted update.
-        .filter(code -> kind != StartKind.UPDATE_WITH_START || code != Code.DEADLINE_EXCEEDED)
         .toList();
-  }
-
-  /** A call waits for half of its time at most, so this one is refused while the backlog lasts. */
-  private <Q extends Message, R extends Message> CompletableFuture<R> sendShortCall(
-      MethodDescriptor<Q, R> method, Q request) {
-    return east.getClient().getChannel().call(method, request, Duration.ofMillis(60));
   }
 
   private CompletableFuture<?> sendStart(StartKind kind, String id, String queueName) {
     var start = createStart(id, 1).setTaskQueue(Runs.toNormalQueue(queueName)).build();
     return switch (kind) {
-      case WORKFLOW -> sendShortCall(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+      case WORKFLOW -> sendCall(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
       case UPDATE_WITH_START ->
-          sendShortCall(
+          sendCall(
               WorkflowServiceGrpc.getExecuteMultiOperationMethod(),
               createUpdateWithStart(id, queueName));
       case STANDALONE_ACTIVITY ->
-          sendShortCall(
+          sendCall(
               WorkflowServiceGrpc.getStartActivityExecutionMethod(),
               StartActivityExecutionRequest.newBuilder()
                   .setNamespace(Scenario.NAMESPACE)

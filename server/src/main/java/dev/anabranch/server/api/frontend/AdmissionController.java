@@ -1,20 +1,23 @@
 package dev.anabranch.server.api.frontend;
 
+import com.google.protobuf.Parser;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.partition.store.WorkflowKey;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the workflow calls in progress on this node, and refuses the rest before they cost a
@@ -33,6 +36,13 @@ final class AdmissionController {
   /** Workflows share counters by hash, which bounds the memory and needs no removal. */
   private static final int WORKFLOW_COUNTER_COUNT = 16_384;
 
+  /** Identifies the calls that add a step to a workflow. Those that end a workflow are exempt. */
+  private static final Set<Parser<?>> WAKING_REQUEST_PARSERS =
+      Set.of(
+          SignalWorkflowExecutionRequest.parser(),
+          UpdateWorkflowExecutionRequest.parser(),
+          ExecuteMultiOperationRequest.parser());
+
   private final NodeClock clock;
   private final OverloadDetector overloadDetector;
   private final AtomicInteger callCount = new AtomicInteger();
@@ -49,25 +59,19 @@ final class AdmissionController {
   }
 
   /**
-   * A call that counts toward the limits until {@code endCall} runs.
+   * Returns the task to run when the call ends.
    *
-   * @param grant see {@link OverloadDetector#awaitAdmission}
-   */
-  record Admission(CompletableFuture<Boolean> grant, Runnable endCall) {}
-
-  /**
-   * The reads of a job have no rate limit, because they would use the tokens of the writes that
-   * follow them.
-   *
+   * @param isServerCall whether a job makes the call. Its reads have no rate limit, because they
+   *     would use the tokens of the writes that follow them.
    * @throws ApiException {@code RESOURCE_EXHAUSTED}, which names the limit
    */
-  Admission admitCall(
+  Runnable admitCall(
       NamespaceRecord namespace,
       WorkflowKey key,
       WorkflowMethod<?, ?> method,
       int requestSize,
       List<QueueKey> expectedQueues,
-      CallContext context) {
+      boolean isServerCall) {
     CallPriority priority = CallPriority.forMethod(method);
     NamespaceLimits limits =
         limitsByNamespace.computeIfAbsent(namespace.getId(), id -> new NamespaceLimits());
@@ -76,6 +80,12 @@ final class AdmissionController {
         "bytes of requests in progress on this node",
         totalBytes.get(),
         method.isLongPoll() ? MAX_LONG_POLL_BYTES : priority.getShare(MAX_REQUEST_BYTES));
+    if (priority == CallPriority.START) {
+      overloadDetector.checkStart(namespace.getId(), expectedQueues);
+    }
+    if (WAKING_REQUEST_PARSERS.contains(method.requestParser()) && !method.isRepeatOnly()) {
+      overloadDetector.checkSignal(namespace.getId());
+    }
     int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);
     if (method.isLongPoll()) {
       Errors.requireBelowLimit(
@@ -83,12 +93,9 @@ final class AdmissionController {
     } else {
       checkCapacity(priority, limits, workflowIndex);
     }
-    if (!method.isRepeatOnly() && (!context.isServerCall() || !method.kind().isRead())) {
+    if (!method.isRepeatOnly() && (!isServerCall || !method.kind().isRead())) {
       limits.checkRate(namespace, priority, clock.getMonotonicNanos());
     }
-    CompletableFuture<Boolean> grant =
-        overloadDetector.awaitAdmission(
-            findIntakeKind(method, priority), namespace.getId(), expectedQueues, context);
     IntConsumer addCalls =
         count -> {
           totalBytes.addAndGet((long) count * requestSize);
@@ -101,15 +108,7 @@ final class AdmissionController {
           }
         };
     addCalls.accept(1);
-    return new Admission(grant, () -> addCalls.accept(-1));
-  }
-
-  private static IntakeQueue.@Nullable Kind findIntakeKind(
-      WorkflowMethod<?, ?> method, CallPriority priority) {
-    if (priority == CallPriority.START) {
-      return IntakeQueue.Kind.START;
-    }
-    return method.wakesWorkflow() ? IntakeQueue.Kind.SIGNAL : null;
+    return () -> addCalls.accept(-1);
   }
 
   /** Reports an attempt that the local site has served. */

@@ -1,65 +1,58 @@
 package dev.anabranch.server.api.frontend;
 
-import com.google.common.collect.Comparators;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.leader.matching.IntervalMean;
 import dev.anabranch.server.leader.matching.QueueKey;
+import dev.anabranch.server.leader.matching.TokenBucket;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Delays new work while the site has a standing queue, so that steps in progress finish first. With
- * many polls that queue is in the nodes, and task results are slow. With few it is in the task
- * backlog. The starts of each task queue and the signals of each namespace wait in an {@link
- * IntakeQueue} of their own, which exists only during a delay. Thread-safe.
+ * Refuses new work while the site has a standing queue, so that steps in progress finish first.
+ * With many polls that queue is in the nodes, and task results are slow. With few it is in the task
+ * backlog. See journal/overload.md. Thread-safe.
  */
 final class OverloadDetector {
-  /** A waiting call costs less than the retries that an early refusal would cause. */
-  static final Duration MAX_WAIT = Duration.ofSeconds(2);
+  static final Duration SLOW_RESULT_LATENCY = Duration.ofMillis(50);
+  static final int MIN_RESULT_COUNT = 50;
 
-  static final Duration RELEASE_INTERVAL = Duration.ofMillis(20);
+  /**
+   * The share of refused starts rises from none to all between these delays. A single threshold
+   * makes the backlog oscillate, and workers are idle at its low points.
+   */
+  static final long MIN_REFUSAL_WAIT_MILLIS = 100;
 
-  private static final CompletableFuture<Boolean> ADMITTED =
-      CompletableFuture.completedFuture(true);
-  private static final Duration SLOW_RESULT_LATENCY = Duration.ofMillis(50);
-  private static final int MIN_RESULT_COUNT = 10;
+  static final long FULL_REFUSAL_WAIT_MILLIS = 200;
+
+  /** So few starts cause no overload, and a delay then has another cause, such as a restart. */
+  static final int MIN_STARTS_PER_SECOND = 5;
+
+  /** Signals keep the delay above that at which starts are refused, and must not starve them. */
+  static final int SIGNALS_PER_GUARANTEED_START = 10;
 
   /** A majority, so that a burst or the partitions of one dead node do not stop all new work. */
   private static final double MAX_SLOW_RESULT_SHARE = 0.5;
 
   private static final long MAX_SAMPLE_MILLIS = 1_000;
 
-  /** However old a backlog is, one signal is admitted for about nine task results. */
-  private static final double MAX_SIGNALED_WAIT_MILLIS = 650;
-
-  /** {@code taskQueues} is empty for signals. */
-  private record IntakeKey(IntakeQueue.Kind kind, String namespaceId, List<QueueKey> taskQueues) {}
-
   private final NodeClock clock;
+
   private final RandomGenerator random;
-  private final BiConsumer<Duration, Runnable> scheduler;
   private final ToDoubleFunction<QueueKey> queueWaitMillis;
-  private final ToDoubleFunction<String> signaledWaitMillis;
+  private final ToDoubleFunction<String> namespaceWaitMillis;
   private final DoubleSupplier writePressure;
   private final IntervalMean slowResultShare;
   private final IntervalMean resultLatencyMillis;
-  private final LongAdder resultCount = new LongAdder();
-
-  /** A queue is used only inside the map's atomic operations on its key. */
-  private final Map<IntakeKey, IntakeQueue> queues = new ConcurrentHashMap<>();
+  private final Map<String, NamespaceState> statesByNamespaceId = new ConcurrentHashMap<>();
 
   /**
    * The two functions return the mean time that tasks wait for saturated nodes. {@code
@@ -68,15 +61,13 @@ final class OverloadDetector {
   OverloadDetector(
       NodeClock clock,
       RandomGenerator random,
-      BiConsumer<Duration, Runnable> scheduler,
       ToDoubleFunction<QueueKey> queueWaitMillis,
-      ToDoubleFunction<String> signaledWaitMillis,
+      ToDoubleFunction<String> namespaceWaitMillis,
       DoubleSupplier writePressure) {
     this.clock = clock;
     this.random = random;
-    this.scheduler = scheduler;
     this.queueWaitMillis = queueWaitMillis;
-    this.signaledWaitMillis = signaledWaitMillis;
+    this.namespaceWaitMillis = namespaceWaitMillis;
     this.writePressure = writePressure;
     this.slowResultShare = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
     this.resultLatencyMillis = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
@@ -84,84 +75,36 @@ final class OverloadDetector {
 
   void recordResultLatency(long latencyNanos) {
     long nowNanos = clock.getMonotonicNanos();
-    resultCount.increment();
     slowResultShare.addSample(latencyNanos > SLOW_RESULT_LATENCY.toNanos() ? 1 : 0, nowNanos);
     resultLatencyMillis.addSample(
         Math.min(TimeUnit.NANOSECONDS.toMillis(latencyNanos), MAX_SAMPLE_MILLIS), nowNanos);
   }
 
-  /**
-   * Completes when the call may proceed, which is at once unless it adds work of some {@code kind}.
-   * Fails with {@code RESOURCE_EXHAUSTED} after {@link #MAX_WAIT} or half of the call's time.
-   */
-  CompletableFuture<Boolean> awaitAdmission(
-      IntakeQueue.@Nullable Kind kind,
-      String namespaceId,
-      List<QueueKey> taskQueues,
-      CallContext context) {
-    if (kind == null) {
-      return ADMITTED;
-    }
+  /** Throws {@code RESOURCE_EXHAUSTED} if a start on {@code queues} is to be refused. */
+  void checkStart(String namespaceId, List<QueueKey> queues) {
     checkWritePressure();
-    var key =
-        new IntakeKey(kind, namespaceId, kind == IntakeQueue.Kind.START ? taskQueues : List.of());
-    double delayMillis = getDelayMillis(key);
-    if (delayMillis <= IntakeQueue.TARGET_DELAY_MILLIS && !queues.containsKey(key)) {
-      return ADMITTED;
-    }
     long nowNanos = clock.getMonotonicNanos();
-    Duration maxWait = Comparators.min(MAX_WAIT, context.getReplyTime().dividedBy(2));
-    var call =
-        new IntakeQueue.WaitingCall(
-            nowNanos,
-            nowNanos + maxWait.toNanos(),
-            context::isCancelled,
-            new CompletableFuture<>());
-    queues.compute(
-        key,
-        (_, existingQueue) -> {
-          IntakeQueue queue = existingQueue;
-          if (queue == null) {
-            queue = new IntakeQueue(kind, delayMillis, resultCount.sum(), nowNanos);
-            scheduleRelease(key);
-          }
-          queue.addCall(call);
-          return queue;
-        });
-    return call.admission();
-  }
-
-  private void scheduleRelease(IntakeKey key) {
-    scheduler.accept(RELEASE_INTERVAL, () -> releaseCalls(key));
-  }
-
-  private void releaseCalls(IntakeKey key) {
-    double delayMillis = getDelayMillis(key);
-    List<Runnable> completions = new ArrayList<>();
-    queues.computeIfPresent(
-        key,
-        (_, queue) -> {
-          completions.addAll(
-              queue.releaseCalls(delayMillis, resultCount.sum(), clock.getMonotonicNanos()));
-          if (queue.isIdle()) {
-            return null;
-          }
-          scheduleRelease(key);
-          return queue;
-        });
-    completions.forEach(Runnable::run);
-  }
-
-  private double getDelayMillis(IntakeKey key) {
-    double delayMillis = getResultDelayMillis(clock.getMonotonicNanos());
-    if (key.kind() == IntakeQueue.Kind.SIGNAL) {
-      return delayMillis
-          + Math.min(signaledWaitMillis.applyAsDouble(key.namespaceId()), MAX_SIGNALED_WAIT_MILLIS);
+    double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
+    double delayMillis = Math.max(waitMillis, getResultDelayMillis(nowNanos));
+    if (delayMillis > MIN_REFUSAL_WAIT_MILLIS
+        && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)
+        && !getState(namespaceId).takeGuaranteedStart(nowNanos)) {
+      throw createRefusal("New workflows", delayMillis);
     }
-    for (QueueKey taskQueue : key.taskQueues()) {
-      delayMillis = Math.max(delayMillis, queueWaitMillis.applyAsDouble(taskQueue));
+  }
+
+  /** Throws {@code RESOURCE_EXHAUSTED} if a signal or an update is to be refused. */
+  void checkSignal(String namespaceId) {
+    checkWritePressure();
+    long nowNanos = clock.getMonotonicNanos();
+    double delayMillis =
+        namespaceWaitMillis.applyAsDouble(namespaceId) + getResultDelayMillis(nowNanos);
+    NamespaceState state = getState(namespaceId);
+
+    if (!state.signalLimit.tryAdmitCall(delayMillis, nowNanos)) {
+      throw createRefusal("Some signals and updates", delayMillis);
     }
-    return delayMillis;
+    state.countSignal();
   }
 
   /** A write stall would also block the steps in progress. */
@@ -178,5 +121,42 @@ final class OverloadDetector {
   private double getResultDelayMillis(long nowNanos) {
     double meanMillis = resultLatencyMillis.getMean(nowNanos);
     return slowResultShare.getMean(nowNanos) > MAX_SLOW_RESULT_SHARE ? meanMillis : 0;
+  }
+
+  private NamespaceState getState(String namespaceId) {
+    return statesByNamespaceId.computeIfAbsent(
+        namespaceId, _ -> new NamespaceState(clock.getMonotonicNanos()));
+  }
+
+  private static ApiException createRefusal(String calls, double delayMillis) {
+    return Errors.createResourceExhausted(
+        ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+        "%s are refused while tasks wait %d ms on average for saturated nodes"
+            .formatted(calls, Math.round(delayMillis)));
+  }
+
+  private static final class NamespaceState {
+    private static final int MAX_SIGNAL_CREDIT = 100 * SIGNALS_PER_GUARANTEED_START;
+
+    private final AdaptiveRateLimit signalLimit;
+    private final TokenBucket guaranteedStarts;
+    private int signalCredit;
+
+    NamespaceState(long nowNanos) {
+      signalLimit = new AdaptiveRateLimit(nowNanos);
+      guaranteedStarts = new TokenBucket(MIN_STARTS_PER_SECOND, nowNanos);
+    }
+
+    synchronized void countSignal() {
+      signalCredit = Math.min(signalCredit + 1, MAX_SIGNAL_CREDIT);
+    }
+
+    synchronized boolean takeGuaranteedStart(long nowNanos) {
+      if (signalCredit < SIGNALS_PER_GUARANTEED_START) {
+        return guaranteedStarts.takeTokens(1, nowNanos) == 1;
+      }
+      signalCredit -= SIGNALS_PER_GUARANTEED_START;
+      return true;
+    }
   }
 }

@@ -114,9 +114,8 @@ public final class WorkflowRouter {
             new OverloadDetector(
                 runtime.getClock(),
                 runtime.getRandom(),
-                runtime.getDataLoops().getFirst()::schedule,
                 matcher::getExpectedWaitMillis,
-                matcher.getBacklogWaits()::getSignaledWaitMillis,
+                matcher.getBacklogWaits()::getNamespaceWaitMillis,
                 writePressure));
   }
 
@@ -227,24 +226,16 @@ public final class WorkflowRouter {
       boolean canClaimPolls) {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     ByteString requestBytes = context.serializeRequest(request);
-    AdmissionController.Admission admitted =
-        admission.admitCall(namespace, key, method, requestBytes.size(), expectedQueues, context);
+    Runnable endCall =
+        admission.admitCall(
+            namespace, key, method, requestBytes.size(), expectedQueues, context.isServerCall());
     if (method.isLongPoll()) {
       context.markLongPoll();
     }
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
-    Futures.handleOutcome(call.result, (reply, failure) -> admitted.endCall().run());
+    Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
     boolean claimsPolls = canClaimPolls && requestBytes.size() <= MAX_CLAIMING_REQUEST_BYTES;
-    Futures.handleOutcome(
-        admitted.grant(),
-        (_, refusal) -> {
-          if (refusal == null) {
-            Futures.logUnexpectedFailure(
-                call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
-          } else {
-            call.result.completeExceptionally(refusal);
-          }
-        });
+    Futures.logUnexpectedFailure(call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
     return call.result.thenApply(WorkflowReply::getResponse);
   }
 

@@ -1,10 +1,8 @@
 package dev.anabranch.server.leader.matching;
 
 import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.TaskHint;
-import io.temporal.api.enums.v1.TaskQueueType;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -70,31 +68,18 @@ public final class BacklogWaits {
         Math.clamp(clock.getWallClockMillis() - hint.getReadyTimeMillis(), 0, MAX_SAMPLE_MILLIS);
     getMean(scope, queue.namespaceId(), hint.getNormalQueue(), classifyTask(queue, hint))
         .addSample(waitMillis, clock.getMonotonicNanos());
-    if (scope == Scope.PARTITIONS && !queue.isActivityQueue()) {
-      getWorkflowTaskMean(queue.namespaceId(), hint.getNormalQueue())
-          .addSample(waitMillis, clock.getMonotonicNanos());
+    if (scope == Scope.PARTITIONS) {
+      getNamespaceMean(queue.namespaceId()).addSample(waitMillis, clock.getMonotonicNanos());
     }
   }
 
   /** Records a task that started in the transition that scheduled it. */
-  public void recordImmediateStart(String namespaceId, DispatchableTask task) {
-    if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW) {
-      getWorkflowTaskMean(namespaceId, task.taskQueue()).addSample(0, clock.getMonotonicNanos());
-    }
+  public void recordImmediateStart(String namespaceId) {
+    getNamespaceMean(namespaceId).addSample(0, clock.getMonotonicNanos());
   }
 
-  /** Records a signal or an update to a workflow of the task queue {@code queueName}. */
-  public void recordSignal(String namespaceId, String queueName) {
-    long nowNanos = clock.getMonotonicNanos();
-    double waitMillis = getWorkflowTaskMean(namespaceId, queueName).getMean(nowNanos);
-    getNamespaceMean(namespaceId).addSample(Math.round(waitMillis), nowNanos);
-  }
-
-  /**
-   * Returns the mean wait of the workflow tasks that the signals and updates of a namespace cause.
-   * A backlog of activities, or of a queue that gets no signals, does not count.
-   */
-  public double getSignaledWaitMillis(String namespaceId) {
+  /** Returns the mean wait of all tasks of a namespace, in which a small queue weighs little. */
+  public double getNamespaceWaitMillis(String namespaceId) {
     return getNamespaceMean(namespaceId).getMean(clock.getMonotonicNanos());
   }
 
@@ -127,10 +112,6 @@ public final class BacklogWaits {
     return polledQueue.name().equals(hint.getNormalQueue())
         ? TaskClass.NORMAL_WORKFLOW_TASK
         : TaskClass.STICKY_WORKFLOW_TASK;
-  }
-
-  private IntervalMean getWorkflowTaskMean(String namespaceId, String queueName) {
-    return means.get(Math.floorMod(31 * namespaceId.hashCode() + queueName.hashCode(), MEAN_COUNT));
   }
 
   private IntervalMean getNamespaceMean(String namespaceId) {

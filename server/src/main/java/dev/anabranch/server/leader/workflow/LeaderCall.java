@@ -44,20 +44,13 @@ public final class LeaderCall {
   private final WorkflowRequest request;
   private final List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
   private final OptionalLong initialVersion;
-  private final boolean wakesWorkflow;
   private @Nullable ConfirmationWait confirmationWait;
   private boolean canStartTasks = true;
   private @Nullable RunState sourceRun;
   private @Nullable ActivityType resultType;
   private @Nullable WriteAttempt writeAttempt;
 
-  LeaderCall(
-      WorkflowLeader leader,
-      WorkflowCall call,
-      RequestPolicy policy,
-      NodeClock clock,
-      boolean wakesWorkflow) {
-    this.wakesWorkflow = wakesWorkflow;
+  LeaderCall(WorkflowLeader leader, WorkflowCall call, RequestPolicy policy, NodeClock clock) {
     this.leader = leader;
     this.call = call;
     this.key = new WorkflowKey(call.getNamespaceId(), call.getWorkflowId());
@@ -111,10 +104,6 @@ public final class LeaderCall {
           requireExpectedChain(update.getDecision());
           R result = handler.apply(update);
           StateSizeLimit.checkGrowth(update.getDecision());
-          if (wakesWorkflow) {
-            String queueName = update.getDecision().getRun().getStart().getTaskQueue().getName();
-            leader.matcher().getBacklogWaits().recordSignal(key.namespaceId(), queueName);
-          }
           return result;
         };
     return request.updateWorkflow(

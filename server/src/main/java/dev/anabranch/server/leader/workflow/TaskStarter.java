@@ -104,7 +104,7 @@ final class TaskStarter {
         exhaustedQueue = queue;
         continue;
       }
-      matcher.getBacklogWaits().recordImmediateStart(key.namespaceId(), task);
+      matcher.getBacklogWaits().recordImmediateStart(key.namespaceId());
       Futures.handleOutcome(
           startTask(update, task, claim.getPoller()),
           (startedTask, failure) -> {
@@ -146,7 +146,7 @@ final class TaskStarter {
       QueueKey queue = QueueKey.fromProto(poller.getQueue());
       int index = Runs.findIndex(tasks, task -> selectQueue(update, task).equals(queue));
       if (index >= 0) {
-        matcher.getBacklogWaits().recordImmediateStart(queue.namespaceId(), tasks.get(index));
+        matcher.getBacklogWaits().recordImmediateStart(queue.namespaceId());
         startedTasks.add(startTask(update, tasks.remove(index), poller));
       }
     }

@@ -134,7 +134,7 @@ public final class WorkflowEndpoint {
       // A job records the reply, and never repeats the call.
       policy = policy.withDurability(RequestDurability.CONFIRMED);
     }
-    LeaderCall call = new LeaderCall(leader, envelope, policy, clock, method.wakesWorkflow());
+    LeaderCall call = new LeaderCall(leader, envelope, policy, clock);
     Supplier<CompletableFuture<R>> operation =
         () ->
             envelope.getRequiresWritable()

@@ -14,8 +14,6 @@ import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.server.leader.request.RequestPolicy;
 import io.grpc.MethodDescriptor;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.time.Duration;
 import java.util.function.Function;
 
@@ -97,12 +95,6 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
 
   public boolean isRepeatOnly() {
     return peerMethod.name().endsWith(REPEAT_SUFFIX);
-  }
-
-  /** Returns whether the call adds a step to a running workflow. One that ends it does not. */
-  public boolean wakesWorkflow() {
-    return requestParser.equals(SignalWorkflowExecutionRequest.parser())
-        || (requestParser.equals(UpdateWorkflowExecutionRequest.parser()) && !isRepeatOnly());
   }
 
   public boolean isLongPoll() {

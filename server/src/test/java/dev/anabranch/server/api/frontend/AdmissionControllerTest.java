@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.rpc.Code;
-import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.leader.matching.IntervalMean;
@@ -22,11 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionControllerTest {
@@ -35,14 +30,12 @@ class AdmissionControllerTest {
   private final ManualClock clock = new ManualClock();
   private double backlogWaitMillis;
   private double writePressure;
-  private final List<Runnable> scheduledTasks = new ArrayList<>();
   private final AdmissionController admission =
       new AdmissionController(
           clock,
           new OverloadDetector(
               clock,
               new SplittableRandom(1),
-              (_, task) -> scheduledTasks.add(task),
               _ -> backlogWaitMillis,
               _ -> backlogWaitMillis,
               () -> writePressure));
@@ -86,69 +79,45 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void delaysStartsOnlyWhileMostTaskResultsAreSlow() {
+  void refusesStartsOnlyWhileMostTaskResultsAreSlow() {
     recordInterval(/* slowPercent= */ 40);
-    assertThat(countGrants(sendCalls(START, 20))).isEqualTo(20);
+    admitCall(FREIGHT, "first", START);
 
     recordInterval(/* slowPercent= */ 60);
-    var starts = sendCalls(START, 20);
-    assertThat(countGrants(starts)).isEqualTo(IntakeQueue.MIN_CALLS_PER_SECOND);
-    assertThat(countGrants(sendCalls(SIGNAL, 1))).isOne();
+    assertThat(admitUntilRefused(FREIGHT, START)).isEqualTo(OverloadDetector.MIN_STARTS_PER_SECOND);
+    assertThatThrownBy(() -> admitCall(FREIGHT, "second", START))
+        .hasMessageContaining("New workflows are refused");
+    admitCall(FREIGHT, "first", SIGNAL);
 
     recordInterval(/* slowPercent= */ 0);
-    runFor(OverloadDetector.RELEASE_INTERVAL);
-    assertThat(countGrants(starts)).isEqualTo(20);
-    assertThat(scheduledTasks).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"100, 1000, 1000", "115, 30, 53", "350, 5, 30", "60000, 5, 15"})
-  void hundredResultsAdmitFewerCallsAsTheWaitGrows(
-      int waitMillis, int startCount, int signalCount) {
-    backlogWaitMillis = waitMillis;
-    var starts = sendCalls(START, 1_000);
-    var signals = sendCalls(SIGNAL, 1_000);
-    assertThat(countGrants(sendCalls(COMPLETE_ACTIVITY, 100))).isEqualTo(100);
-
-    for (int index = 0; index < 100; index++) {
-      admission.recordLatency(COMPLETE_ACTIVITY, 0);
-    }
-    runFor(OverloadDetector.RELEASE_INTERVAL);
-
-    assertThat(countGrants(starts)).isEqualTo(startCount);
-    assertThat(countGrants(signals)).isEqualTo(signalCount);
-    assertThat(signals.subList(0, signalCount)).allMatch(CompletableFuture::isDone);
+    admitCall(FREIGHT, "second", START);
   }
 
   @Test
-  void refusesCallsAfterTheMaximumWait() {
-    backlogWaitMillis = 1_000;
-    var starts = sendCalls(START, 100);
+  void refusesStartsInProportionToTheBacklogWait() {
+    backlogWaitMillis = OverloadDetector.MIN_REFUSAL_WAIT_MILLIS;
+    assertThat(countAdmittedStarts(1_000)).isEqualTo(1_000);
 
-    runFor(OverloadDetector.MAX_WAIT);
+    backlogWaitMillis = (backlogWaitMillis + OverloadDetector.FULL_REFUSAL_WAIT_MILLIS) / 2;
+    assertThat(countAdmittedStarts(1_000)).isBetween(450, 550);
 
-    assertThat(countGrants(starts)).isBetween(14L, 15L);
-    assertThat(starts).allMatch(CompletableFuture::isDone);
-    assertThat(starts.getLast().exceptionNow()).hasMessageContaining("New workflows are refused");
+    backlogWaitMillis = OverloadDetector.FULL_REFUSAL_WAIT_MILLIS;
+    assertThat(countAdmittedStarts(1_000)).isZero();
+    admitCall(FREIGHT, "first", SIGNAL);
   }
 
   @Test
-  void admitsNoWaitingCallThatIsCancelledOrNearItsDeadline() {
+  void refusesSignalsButNoTaskResultsWhileTasksWaitLong() {
     backlogWaitMillis = 1_000;
-    assertThat(sendCalls(START, 20).getLast()).isNotDone();
-    CallContext cancelledContext = createContext(Duration.ofSeconds(10));
-    var cancelled = requestGrant(FREIGHT, "cancelled", START, cancelledContext);
-    var expired = requestGrant(FREIGHT, "expired", START, createContext(Duration.ofSeconds(1)));
-    var waiting = sendCalls(START, 1);
 
-    cancelledContext.cancelCall();
-    runFor(Duration.ofMillis(500));
-    backlogWaitMillis = 0;
-    runFor(OverloadDetector.RELEASE_INTERVAL);
+    int signalCount = admitUntilRefused(FREIGHT, SIGNAL);
 
-    assertThat(cancelled).isCompletedExceptionally();
-    assertThat(expired).isCompletedExceptionally();
-    assertThat(countGrants(waiting)).isOne();
+    assertThat(signalCount).isEqualTo((int) AdaptiveRateLimit.MIN_CALLS_PER_SECOND);
+    assertThat(admitUntilRefused(FREIGHT, START))
+        .isEqualTo(
+            OverloadDetector.MIN_STARTS_PER_SECOND
+                + signalCount / OverloadDetector.SIGNALS_PER_GUARANTEED_START);
+    admitCall(FREIGHT, "first", COMPLETE_ACTIVITY);
   }
 
   @Test
@@ -199,7 +168,7 @@ class AdmissionControllerTest {
       value = "A repeated start has the same chance as a new one, however long it has waited",
       withExceptions = AssertionError.class)
   void repeatedStartsAreAdmittedWithinAMinuteOfOverload() {
-    backlogWaitMillis = 200;
+    backlogWaitMillis = OverloadDetector.FULL_REFUSAL_WAIT_MILLIS;
     int clientCount = 100;
     SplittableRandom random = new SplittableRandom(1);
     Set<String> admittedIds = new HashSet<>();
@@ -210,44 +179,22 @@ class AdmissionControllerTest {
       for (int index = 0; index < 5; index++) {
         clock.advanceTime(Duration.ofNanos(random.nextLong(4_000_000)));
         String workflowId = index == repeatedIndex ? repeatedId : "new-" + tick + "-" + index;
-        var grant = requestGrant(FREIGHT, workflowId, START, createContext(Duration.ofSeconds(2)));
-        callsInProgress.removeLast().run();
-        if (index == repeatedIndex) {
-          Futures.runOnSuccess(grant, () -> admittedIds.add(workflowId));
+        if (tryAdmitStart(workflowId) && index == repeatedIndex) {
+          admittedIds.add(workflowId);
         }
       }
-      runScheduledTasks();
     }
 
     assertThat(admittedIds.size()).isEqualTo(clientCount);
   }
 
-  private void runFor(Duration duration) {
-    for (long index = 0; index < duration.dividedBy(OverloadDetector.RELEASE_INTERVAL); index++) {
-      clock.advanceTime(OverloadDetector.RELEASE_INTERVAL);
-      runScheduledTasks();
+  private boolean tryAdmitStart(String workflowId) {
+    try {
+      admitCall(FREIGHT, workflowId, START);
+      return true;
+    } catch (ApiException _) {
+      return false;
     }
-  }
-
-  private void runScheduledTasks() {
-    List<Runnable> tasks = List.copyOf(scheduledTasks);
-    scheduledTasks.clear();
-    tasks.forEach(Runnable::run);
-  }
-
-  private List<CompletableFuture<Boolean>> sendCalls(WorkflowMethod<?, ?> method, int callCount) {
-    return IntStream.range(0, callCount)
-        .mapToObj(
-            index ->
-                requestGrant(
-                    FREIGHT, "workflow-" + index, method, createContext(Duration.ofSeconds(10))))
-        .toList();
-  }
-
-  private static long countGrants(List<CompletableFuture<Boolean>> grants) {
-    return grants.stream()
-        .filter(grant -> grant.isDone() && !grant.isCompletedExceptionally())
-        .count();
   }
 
   private int countAdmittedStarts(int attemptCount) {
@@ -256,7 +203,8 @@ class AdmissionControllerTest {
       try {
         admitCall(FREIGHT, "workflow-" + index, START);
       } catch (ApiException refusal) {
-        assertThat(refusal).hasMessageContaining("compactions");
+        assertThat(refusal)
+            .hasMessageContaining(writePressure > 0 ? "compactions" : "saturated nodes");
       }
     }
     return callsInProgress.size() - previousCount;
@@ -284,29 +232,15 @@ class AdmissionControllerTest {
 
   private void admitCall(
       NamespaceRecord namespace, String workflowId, WorkflowMethod<?, ?> method) {
-    assertThat(requestGrant(namespace, workflowId, method, createContext(Duration.ofSeconds(10))))
-        .isCompleted();
-  }
-
-  private CompletableFuture<Boolean> requestGrant(
-      NamespaceRecord namespace,
-      String workflowId,
-      WorkflowMethod<?, ?> method,
-      CallContext context) {
-    var call =
+    WorkflowKey key = new WorkflowKey(namespace.getId(), workflowId);
+    callsInProgress.add(
         admission.admitCall(
             namespace,
-            new WorkflowKey(namespace.getId(), workflowId),
+            key,
             method,
             100,
             List.of(QueueKey.forWorkflowTasks(namespace.getId(), "queue")),
-            context);
-    callsInProgress.add(call.endCall());
-    return call.grant();
-  }
-
-  private CallContext createContext(Duration timeout) {
-    return new CallContext(clock, timeout, CallHeaders.JAVA_SDK);
+            /* isServerCall= */ false));
   }
 
   private static NamespaceRecord.Builder createNamespace(String name) {

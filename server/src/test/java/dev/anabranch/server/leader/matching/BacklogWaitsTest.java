@@ -47,20 +47,14 @@ class BacklogWaitsTest {
   }
 
   @Test
-  void backloggedQueueWeighsByItsShareOfTheSignals() {
-    recordWaits(QUEUE, 1_000, 1_000, /* isSenderSaturated= */ true);
-    for (int index = 0; index < 10; index++) {
-      waits.recordSignal(QUEUE.namespaceId(), "billing");
-    }
-    clock.advanceTime(IntervalMean.INTERVAL);
-    assertThat(waits.getSignaledWaitMillis(QUEUE.namespaceId())).isZero();
-
-    for (int index = 0; index < 100; index++) {
-      waits.recordSignal(QUEUE.namespaceId(), index < 10 ? QUEUE.name() : "billing");
+  void smallBackloggedQueueWeighsLittleInItsNamespace() {
+    recordWaits(QUEUE, 10, 1_000, /* isSenderSaturated= */ true);
+    for (int index = 0; index < 90; index++) {
+      waits.recordImmediateStart(QUEUE.namespaceId());
     }
     clock.advanceTime(IntervalMean.INTERVAL);
 
-    assertThat(waits.getSignaledWaitMillis(QUEUE.namespaceId())).isEqualTo(100);
+    assertThat(waits.getNamespaceWaitMillis(QUEUE.namespaceId())).isEqualTo(100);
   }
 
   @Test
