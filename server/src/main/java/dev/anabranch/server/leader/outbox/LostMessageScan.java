@@ -3,7 +3,9 @@ package dev.anabranch.server.leader.outbox;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.child.ChildRestarts;
 import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
