@@ -3,6 +3,7 @@ package dev.anabranch.server.leader;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.server.leader.migration.DroppedInputBackfill;
 import dev.anabranch.server.leader.migration.RollbackMigration;
 import dev.anabranch.server.multisite.reconciliation.PartitionReconciliation;
 import dev.anabranch.server.multisite.replication.PartitionEpochs;
@@ -128,6 +129,7 @@ public final class PartitionLeader implements GroupLeader {
     if (stored.lastRollbackSequence() > 0) {
       new RollbackMigration(store).start();
     }
+    new DroppedInputBackfill(store).start();
     replication.start(reconciliation.getTransitionSink());
     return this;
   }

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Release 0.1.0 stored dropped inputs without the rows through which the report finds them. */
 class DroppedInputBackfillTest extends ThreeSiteFixture {
@@ -25,9 +24,6 @@ class DroppedInputBackfillTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The backfill finds dropped inputs only through rollback records",
-      withExceptions = AssertionError.class)
   void upgradedSiteListsADroppedInputWhoseRollbackRecordHasExpired() {
     verifyBackfill(/* hasRecordExpired= */ true);
   }

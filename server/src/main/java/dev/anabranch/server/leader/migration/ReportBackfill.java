@@ -4,62 +4,32 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyParser;
-import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
-import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.multisite.reconciliation.ReportIndexer;
 import dev.anabranch.server.multisite.reconciliation.RollbackLog;
 import dev.anabranch.server.partition.store.RepetitionRisk;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import io.temporal.api.enums.v1.EventType;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
  * The report rows that release 0.1.0 did not write for one page of rollback records: their risk
- * rows, lost children and dropped inputs.
+ * rows and lost children.
  */
 final class ReportBackfill {
   private final Map<ByteString, RollbackRecord> recordsByKey = new LinkedHashMap<>();
-  private final List<Map.Entry<WorkflowKey, WorkflowInput>> droppedInputs = new ArrayList<>();
 
   void addRecord(WorkflowRows rows, byte[] rowKey, RollbackRecord record) {
     if (!record.hasAttemptCount()) {
       recordsByKey.put(ByteString.copyFrom(rowKey), addLostChildren(rows, record));
     }
-    record.getInputsList().forEach(input -> addDroppedInput(rows, input.getInputId()));
   }
 
   void writeRows(LeaderSession session) {
     recordsByKey.forEach((key, record) -> writeRecord(session, key.toByteArray(), record));
-    droppedInputs.forEach(
-        row -> ReportIndexer.writeInputRow(session, row.getKey(), row.getValue()));
-  }
-
-  long getByteCount() {
-    return droppedInputs.stream().mapToLong(row -> row.getValue().getSerializedSize()).sum();
-  }
-
-  private void addDroppedInput(WorkflowRows rows, String inputId) {
-    if (!InputIds.isChainRequest(inputId) || rows.findLateSignal(inputId) != null) {
-      return;
-    }
-    for (InputOccurrence occurrence : rows.readInputOccurrences(inputId)) {
-      WorkflowInput input =
-          occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
-              ? rows.findInput(occurrence.getTransitionId(), inputId)
-              : null;
-      if (input != null && ReportIndexer.isDropped(input)) {
-        droppedInputs.add(Map.entry(rows.getKey(), input));
-        return;
-      }
-    }
   }
 
   private static RollbackRecord addLostChildren(WorkflowRows rows, RollbackRecord record) {

@@ -61,8 +61,7 @@ public final class RollbackMigration {
           WorkflowKey key = ReportBackfill.getWorkflowKey(rowKey, record);
           page.backfill.addRecord(new WorkflowRows(reader, key), rowKey, record);
           page.byteCount += value.length;
-          if (++page.rowCount >= PAGE_SIZE
-              || page.byteCount + page.backfill.getByteCount() >= MAX_PAGE_BYTES) {
+          if (++page.rowCount >= PAGE_SIZE || page.byteCount >= MAX_PAGE_BYTES) {
             page.nextKey = ByteString.copyFrom(KeyBuilder.getSuccessor(rowKey));
           }
           return page.nextKey.isEmpty();

@@ -1,0 +1,125 @@
+package dev.anabranch.server.leader.migration;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.multisite.reconciliation.ReportIndexer;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.store.Failures;
+import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Indexes the inputs that release 0.1.0 dropped, once per partition. It scans the input
+ * occurrences, which outlive rollback records, at the pace of background work.
+ */
+public final class DroppedInputBackfill {
+  private static final int MAX_PAGE_ROW_COUNT = 1_024;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int ROWS_PER_COST_UNIT = 16;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final Partition partition;
+  private final LeaderSession session;
+
+  private static final class Page {
+    final List<Map.Entry<WorkflowKey, WorkflowInput>> inputs = new ArrayList<>();
+    int rowCount;
+    long byteCount;
+
+    /** Empty after the last page. */
+    byte[] nextKey = {};
+  }
+
+  public DroppedInputBackfill(Partition partition) {
+    this.partition = partition;
+    this.session = partition.getSession();
+  }
+
+  public void start() {
+    byte[] firstKey = PartitionTable.INPUT.startKey().build();
+    continueAt(
+        session.read(reader -> Objects.requireNonNullElse(reader.get(getCursorKey()), firstKey)));
+  }
+
+  private void continueAt(CompletableFuture<byte[]> cursor) {
+    Futures.handleOnLoop(
+        session.getLoop(),
+        cursor,
+        key -> {
+          if (key.length > 0) {
+            continueAt(
+                session
+                    .awaitCommit()
+                    .thenCompose(_ -> session.readBulk(reader -> readPage(reader, key)))
+                    .thenCompose(this::writePage));
+          }
+        },
+        failure -> {
+          Failures.reportFailure("the backfill of dropped inputs", failure);
+          session.getLoop().schedule(RETRY_DELAY, this::start);
+        });
+  }
+
+  private CompletableFuture<byte[]> writePage(Page page) {
+    page.inputs.forEach(row -> ReportIndexer.writeInputRow(session, row.getKey(), row.getValue()));
+    session.put(getCursorKey(), page.nextKey);
+    return page.nextKey.length == 0
+        ? completedFuture(page.nextKey)
+        : partition
+            .getPacer()
+            .acquirePermit(1 + page.rowCount / ROWS_PER_COST_UNIT)
+            .thenApply(_ -> page.nextKey);
+  }
+
+  private static Page readPage(KeyValueReader reader, byte[] startKey) {
+    Page page = new Page();
+    reader.scan(
+        startKey,
+        PartitionTable.INPUT.startKey().buildPrefixEnd(),
+        (key, value) -> {
+          InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
+          if (occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED) {
+            WorkflowRows rows = new WorkflowRows(reader, WorkflowKey.parseKey(key));
+            addInput(page, rows, rows.parseInputId(key), occurrence);
+          }
+          if (++page.rowCount >= MAX_PAGE_ROW_COUNT || page.byteCount >= MAX_PAGE_BYTES) {
+            page.nextKey = KeyBuilder.getSuccessor(key);
+          }
+          return page.nextKey.length == 0;
+        });
+    return page;
+  }
+
+  private static void addInput(
+      Page page, WorkflowRows rows, String inputId, InputOccurrence occurrence) {
+    if (InputIds.isBetweenWorkflows(inputId) || rows.findLateSignal(inputId) != null) {
+      return;
+    }
+    WorkflowInput input = rows.findInput(occurrence.getTransitionId(), inputId);
+    if (input != null && ReportIndexer.isDropped(input)) {
+      page.inputs.add(Map.entry(rows.getKey(), input));
+      page.byteCount += input.getSerializedSize();
+    }
+  }
+
+  /** No namespace has the empty ID. */
+  private static byte[] getCursorKey() {
+    return PartitionTable.REPETITION_RISK.startKey().addString("").build();
+  }
+}
