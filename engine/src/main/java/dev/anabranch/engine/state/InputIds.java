@@ -26,8 +26,20 @@ public final class InputIds {
   private static final String SCHEDULE_EDIT_PREFIX = "schedule/";
   private static final String BATCH_STOP_PREFIX = "batch-stop/";
   private static final String CALL_PREFIX = "call/";
+  private static final String EQUAL_UPDATES_PREFIX = "equal/";
+  private static final String DETACHED_CHILDREN_PREFIX = "detached/";
 
   private InputIds() {}
+
+  /** Returns false for the keys of the request table that name no input. */
+  public static boolean isInput(String key) {
+    return Stream.of(CALL_PREFIX, EQUAL_UPDATES_PREFIX, DETACHED_CHILDREN_PREFIX)
+        .noneMatch(key::startsWith);
+  }
+
+  public static boolean isSignal(String inputId) {
+    return inputId.startsWith(SIGNAL_PREFIX);
+  }
 
   /**
    * Returns whether {@code inputId} names a client's update, cancellation, termination, versioning
@@ -117,7 +129,8 @@ public final class InputIds {
     Hasher hasher = Fingerprints.createHasher();
     Fingerprints.putString(hasher, request.getMeta().getUpdateId());
     Fingerprints.putString(hasher, request.getInput().getName());
-    return "equal/" + Fingerprints.putPayloads(hasher, request.getInput().getArgs()).hash();
+    return EQUAL_UPDATES_PREFIX
+        + Fingerprints.putPayloads(hasher, request.getInput().getArgs()).hash();
   }
 
   /** The ID of a change of the versioning override, whose request has no ID of its own. */
@@ -153,7 +166,7 @@ public final class InputIds {
    * The index outlives the history of a deleted run.
    */
   public static String forDetachedChildren(String startId) {
-    return "detached/" + startId;
+    return DETACHED_CHILDREN_PREFIX + startId;
   }
 
   /** The key under which the request table has the result of the routed call {@code callId}. */

@@ -276,7 +276,11 @@ final class BranchConflictHandler implements ConflictHandler {
 
   private static LosingTailReader createTailReader(WorkflowEntry entry, Branch newBranch) {
     Branch oldBranch = entry.getTree().getWinningBranch();
-    return new LosingTailReader(entry.getKey(), oldBranch, oldBranch.findForkPoint(newBranch));
+    return new LosingTailReader(
+        entry.getKey(),
+        oldBranch,
+        oldBranch.findForkPoint(newBranch),
+        entry.getHead().getPurgeBoundaryId());
   }
 
   private CompletableFuture<PreparedSwitch> prefetchSwitch(

@@ -35,12 +35,15 @@ final class LosingTailReader {
 
   private final WorkflowKey key;
   private final Branch branch;
+  private final PurgedInputScan purgedInputs;
   private final RolledBackRecords records = new RolledBackRecords();
   private TransitionId lastId;
   private boolean isComplete;
   private BooleanSupplier hasStagedRows = () -> true;
 
-  LosingTailReader(WorkflowKey key, Branch branch, TransitionId forkId) {
+  LosingTailReader(
+      WorkflowKey key, Branch branch, TransitionId forkId, TransitionId purgeBoundaryId) {
+    this.purgedInputs = new PurgedInputScan(branch, forkId, purgeBoundaryId);
     this.key = key;
     this.branch = branch;
     this.lastId = forkId;
@@ -130,7 +133,10 @@ final class LosingTailReader {
    */
   private boolean readPage(WorkflowRows rows, int maxBytes, boolean isReserved) {
     long[] byteCount = {0};
-    isComplete = true;
+    isComplete = purgedInputs.readPage(rows, maxBytes, records.getParts());
+    if (!isComplete) {
+      return false;
+    }
     rows.scanTransitionRows(
         branch.getRangesAfter(lastId),
         false,

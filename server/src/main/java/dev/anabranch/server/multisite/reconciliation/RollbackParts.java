@@ -31,13 +31,15 @@ final class RollbackParts {
   private boolean hasExecutions;
   private StagedRollbackParts stagedParts = StagedRollbackParts.getDefaultInstance();
 
+  /** Adds an input whose transition the site lacks. */
+  void addInput(RolledBackInput description) {
+    closeFullPart();
+    openPart.addInputs(description);
+    openBytes += description.getSerializedSize();
+  }
+
   void addTransition(Transition transition) {
-    if (openBytes >= MAX_PART_BYTES) {
-      closedParts.add(buildOpenPart());
-      openPart = RollbackRecord.newBuilder();
-      openSummary = new ChainSummary();
-      openBytes = 0;
-    }
+    closeFullPart();
     openSummary.addTransition(transition);
     for (WorkflowInput input : LostInputs.listInputs(transition)) {
       RolledBackInput description = RollbackLog.describeInput(input);
@@ -91,6 +93,15 @@ final class RollbackParts {
     List<RollbackRecord> parts = new ArrayList<>(closedParts);
     parts.add(buildOpenPart());
     return parts;
+  }
+
+  private void closeFullPart() {
+    if (openBytes >= MAX_PART_BYTES) {
+      closedParts.add(buildOpenPart());
+      openPart = RollbackRecord.newBuilder();
+      openSummary = new ChainSummary();
+      openBytes = 0;
+    }
   }
 
   private RollbackRecord buildOpenPart() {

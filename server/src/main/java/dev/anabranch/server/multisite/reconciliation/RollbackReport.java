@@ -139,7 +139,8 @@ final class RollbackReport {
       } else if (winner.contains(input.getOriginId())) {
         input.setOutcome(InputOutcome.INPUT_OUTCOME_ACCEPTED);
       } else if (!PendingInputs.hasRow(
-          reader, rows.getKey(), input.getOriginId(), input.getInputId())) {
+              reader, rows.getKey(), input.getOriginId(), input.getInputId())
+          && !awaitsRepair(rows, winner)) {
         input.setOutcome(InputOutcome.INPUT_OUTCOME_EXPIRED);
       }
     }
@@ -147,6 +148,12 @@ final class RollbackReport {
       addStepOutcomes(rows, report);
     }
     return report.build();
+  }
+
+  /** {@link BranchRepair} fetches the pending inputs whose transitions this site lacks. */
+  private static boolean awaitsRepair(WorkflowRows rows, Branch winner) {
+    WorkflowHead head = rows.findHead();
+    return head != null && !winner.contains(head.getPurgeBoundaryId());
   }
 
   private void addStepOutcomes(WorkflowRows rows, RollbackRecord.Builder report) {

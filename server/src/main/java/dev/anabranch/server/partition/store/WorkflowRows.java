@@ -29,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -244,11 +245,8 @@ public final class WorkflowRows {
             Comparator.comparing(
                 input -> input.getOccurrence().getTransitionId(), TransitionIds.ORDER));
     long[] byteCount = {0};
-    KeyBuilder prefix = PartitionTable.INPUT.startKey(key);
-    byte[] startKey = prefix.build();
-    reader.scan(
-        startKey,
-        prefix.buildPrefixEnd(),
+    scanInputRows(
+        null,
         (rowKey, value) -> {
           InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
           if (TransitionIds.isAfter(id, occurrence.getTransitionId())) {
@@ -267,6 +265,13 @@ public final class WorkflowRows {
           return true;
         });
     return List.copyOf(oldestFirst);
+  }
+
+  /** Visits the rows of the input occurrences from {@code startKey} on, or all if that is null. */
+  public void scanInputRows(byte @Nullable [] startKey, BiPredicate<byte[], byte[]> visitor) {
+    KeyBuilder prefix = PartitionTable.INPUT.startKey(key);
+    reader.scan(
+        startKey == null ? prefix.build() : startKey, prefix.buildPrefixEnd(), visitor::test);
   }
 
   /**
