@@ -14,6 +14,12 @@ The tests are in `UpdateAcrossChainsTest`.
 Each acceptance gets a second entry in the request table, under a 128-bit hash of the update's ID, name and arguments. It derives from the transition, so no record is added.
 Only reports and refusals read it. The 136 lines that release 0.3.0 had for this needed a seek per chain, and let one repetition clear any number of lost updates.
 
+## Acceptances of earlier releases
+
+They lack that entry, so after the upgrade a repeated update was listed as dropped again, and a retry got `NOT_FOUND`. `upgradedSiteMatchesAnEarlierRepetition` showed both.
+`LegacyUpdates` derives the entries at the read, from each chain's own row and its transition, or from the digest of 0.3.0 after a purge. That restores the seeks per chain, for reports and refusals only.
+A backfill would read every input row of the store, and leave the answer wrong until it had finished. A purged acceptance of 0.2.0 has neither arguments nor digest, so its lost update stays listed.
+
 ## Why the rest has no fix
 
 Compare two clients. One sends an update, loses the response, and retries after someone has replaced the workflow. The other gets the response, restarts the workflow and

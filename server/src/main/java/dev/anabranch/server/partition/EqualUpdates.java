@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import com.google.common.collect.Iterables;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
@@ -13,7 +14,9 @@ import dev.anabranch.server.partition.entry.InputLookup;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import io.temporal.api.update.v1.Request;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -26,8 +29,10 @@ public final class EqualUpdates {
 
   /** Returns the winning branch's last acceptance of an update that equals {@code request}. */
   public static Optional<TransitionId> findLastAcceptance(WorkflowRows rows, Request request) {
-    return Optional.ofNullable(
-            InputLookup.openTable(rows).findInput(InputIds.forEqualUpdates(request)))
+    Branch winner = rows.readTree().getWinningBranch();
+    List<InputOccurrence> acceptances =
+        readAcceptances(rows, winner, request, InputReceipt.getDefaultInstance());
+    return Optional.ofNullable(InputLookup.selectOccurrence(acceptances, winner))
         .map(InputOccurrence::getTransitionId);
   }
 
@@ -49,12 +54,12 @@ public final class EqualUpdates {
             : id -> !TransitionIds.isAfter(id, lost.getOriginId());
     List<InputReceipt> repetitions = new ArrayList<>();
     List<InputReceipt> losses = new ArrayList<>();
-    for (InputOccurrence row : rows.readInputOccurrences(InputIds.forEqualUpdates(request))) {
+    for (InputOccurrence row : readAcceptances(rows, winner, request, lost)) {
       InputReceipt receipt = row.getUpdateReceipt();
       if (lost.getNamesRun() && !isSameChain(lost, receipt)) {
         continue;
       }
-      if (!winner.contains(receipt.getOriginId())) {
+      if (!winner.contains(row.getTransitionId())) {
         losses.add(receipt);
       } else if (!isOnLostBranch.test(receipt.getOriginId())) {
         repetitions.add(receipt);
@@ -71,6 +76,24 @@ public final class EqualUpdates {
       }
     }
     return repetitions.size() > earlierLossCount;
+  }
+
+  /**
+   * Returns one row per acceptance. A copy on {@code winner} replaces an original that has lost.
+   */
+  private static List<InputOccurrence> readAcceptances(
+      WorkflowRows rows, Branch winner, Request request, InputReceipt chain) {
+    Map<TransitionId, InputOccurrence> rowsByOrigin = new LinkedHashMap<>();
+    for (InputOccurrence row :
+        Iterables.concat(
+            rows.readInputOccurrences(InputIds.forEqualUpdates(request)),
+            LegacyUpdates.deriveRows(rows, request, chain))) {
+      rowsByOrigin.merge(
+          row.getUpdateReceipt().getOriginId(),
+          row,
+          (first, second) -> winner.contains(first.getTransitionId()) ? first : second);
+    }
+    return List.copyOf(rowsByOrigin.values());
   }
 
   private static boolean isSameChain(InputReceipt first, InputReceipt second) {

@@ -2,12 +2,17 @@ package dev.anabranch.systemtest.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.client.TextPayloads;
+import dev.anabranch.simulator.ledger.PartitionRows;
+import dev.anabranch.simulator.scenario.SimulatedNode;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.Step;
 import dev.anabranch.systemtest.fixture.DeclaredLoss;
@@ -15,7 +20,9 @@ import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,6 +163,47 @@ class UpdateAcrossChainsTest extends ThreeSiteFixture {
     assertThat(sendUpdate(east, createUpdate(CHOSEN_ID))).isEqualTo(runId);
     assertThat(catchApiException(() -> sendUpdate(east, createUpdate("new"))).getCode())
         .isEqualTo(Code.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradedSiteMatchesAnEarlierRepetition(boolean hasEqualArguments) {
+    loseWrites(() -> sendUpdate(east, createUpdate(RANDOM_ID)));
+    String runId = replaceChain(central);
+    var request = createUpdate(RANDOM_ID);
+    sendUpdate(central, hasEqualArguments ? request : changeArguments(request));
+    finishScenario();
+
+    deleteEqualUpdateRows(west.getNodes().getFirst());
+
+    assertThat(listDroppedChains()).isEqualTo(hasEqualArguments ? List.of() : List.of(firstRunId));
+    west.getClient().failOverGracefully();
+    replaceChain(west);
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    assertThat(sendUpdate(west, request)).isEqualTo(runId);
+  }
+
+  /** Leaves the request table as release 0.3.0 wrote it. */
+  private void deleteEqualUpdateRows(SimulatedNode node) {
+    // These writes flush the store, so that the restart does not replay the deleted rows.
+    central.getClient().startWorkflow("padding", AWAIT_RELEASE);
+    for (int index = 0; index < 500; index++) {
+      central.getClient().signalWorkflow("padding", "x".repeat(1_000));
+    }
+    scenario.awaitReplication();
+    AtomicBoolean hasStopped = new AtomicBoolean();
+    node.stopGracefully(() -> hasStopped.set(true));
+    scenario.waitUntil("the stop", hasStopped::get);
+    assertThat(node.getMachine().getDisk().deleteRows(UpdateAcrossChainsTest::isEqualUpdateRow))
+        .isEqualTo(2);
+    node.start();
+    scenario.runFor(Duration.ofSeconds(30));
+  }
+
+  private static boolean isEqualUpdateRow(byte[] storeKey) {
+    byte[] prefix = new KeyBuilder().addString("equal/").build();
+    return PartitionRows.isInTable(storeKey, PartitionTable.INPUT)
+        && Bytes.indexOf(storeKey, Arrays.copyOf(prefix, prefix.length - 1)) >= 0;
   }
 
   private void loseWrites(Runnable writer) {

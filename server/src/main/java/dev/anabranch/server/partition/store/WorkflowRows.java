@@ -238,6 +238,35 @@ public final class WorkflowRows {
     return occurrences;
   }
 
+  /**
+   * Returns the distinct prefixes of the form {@code parentPrefix + name + "/"} of this workflow's
+   * input IDs, with one seek for each. {@code parentPrefix} ends with a slash.
+   */
+  public List<String> listInputIdPrefixes(String parentPrefix) {
+    List<String> prefixes = new ArrayList<>();
+    byte[] startKey = PartitionTable.INPUT.startKey(key).addString(parentPrefix).build();
+    while (true) {
+      int previousCount = prefixes.size();
+      reader.scan(
+          startKey,
+          getInputPrefixEnd(parentPrefix),
+          (rowKey, _) -> {
+            String inputId = parseInputId(rowKey);
+            prefixes.add(inputId.substring(0, inputId.indexOf('/', parentPrefix.length()) + 1));
+            return false;
+          });
+      if (prefixes.size() == previousCount) {
+        return prefixes;
+      }
+      startKey = getInputPrefixEnd(prefixes.getLast());
+    }
+  }
+
+  private byte[] getInputPrefixEnd(String prefix) {
+    String successor = prefix.substring(0, prefix.length() - 1) + (char) ('/' + 1);
+    return PartitionTable.INPUT.startKey(key).addString(successor).build();
+  }
+
   /** Returns the newest input occurrences before {@code id} that fit in {@code maxBytes}. */
   public List<PurgedInput> readInputsBefore(TransitionId id, int maxBytes) {
     Queue<PurgedInput> oldestFirst =

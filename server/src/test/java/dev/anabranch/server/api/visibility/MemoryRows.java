@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sorted rows in memory that count how many of them are read. */
-final class MemoryRows implements KeyValueReader, KeyValueWriter {
+public final class MemoryRows implements KeyValueReader, KeyValueWriter {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private long readCount;
 
