@@ -6,6 +6,5 @@
 - **Fix:** If a child or scheduled run from before a lossy failover refuses a child start, its ancestors are asked, from the top down. If one has the termination
   in its outbox, the run enqueues its own, and the start is repeated.
 - **Not built:** Refusing no start while any outbox has a termination. One that waits for a stranded orphan would delay unrelated refusals without end.
-- **Limit:** A deleted run does not name its parent. Its children count as orphans from when the termination reaches its tombstone. Until then the refusal
-  is the one that a later arrival of the losing branch would also cause.
+- **Limit:** A deleted run does not name its parent. [A search from the other end](child-start-below-a-deleted-ancestor.md) covers that.
 - **Test:** `OrphanReplacementScenarioTest.childOfAnOrphanYieldsItsWorkflowIdToAnotherParent`

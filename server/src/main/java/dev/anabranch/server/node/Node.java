@@ -41,6 +41,7 @@ import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.leader.orphan.AncestorCheck;
 import dev.anabranch.server.leader.orphan.AncestorClient;
+import dev.anabranch.server.leader.orphan.TerminationSource;
 import dev.anabranch.server.leader.outbox.OutboxModule;
 import dev.anabranch.server.multisite.failover.BackupDirectoryFile;
 import dev.anabranch.server.multisite.failover.FailoverModule;
@@ -131,6 +132,7 @@ public final class Node implements AutoCloseable {
         .registerCalls(workflowApi, api);
     var ancestors = new AncestorClient(topology, router, failover.getDirectory());
     AncestorCheck.attachTo(partitionHost, ancestors, ScheduledRunCheck::readMode);
+    TerminationSource.attachTo(partitionHost);
     OutboxModule.attachTo(partitionHost, runtime, topology, router, ancestors);
     wireJobs(runtime, partitionHost);
     wireAdmin(runtime, config);

@@ -64,11 +64,21 @@ public final class AncestorCheck {
   /** A termination moves from each outbox to the next, so the ancestors are read in that order. */
   private CompletableFuture<CheckAncestorsResponse> checkChild(AncestorClient client) {
     return readParentRun()
-        .thenCompose(parent -> client.readMode(key.namespaceId(), parent))
+        .thenCompose(
+            parent ->
+                parent.getRunId().isEmpty()
+                    ? completedFuture(
+                        CheckAncestorsResponse.newBuilder()
+                            .setMode(ChildMode.CHILD_MODE_RUNNING)
+                            .setHasUnknownAncestor(!request.getParentRunId().isEmpty())
+                            .build())
+                    : client.checkAncestors(key.namespaceId(), parent))
         .thenComposeAsync(
-            mode -> mode == ChildMode.CHILD_MODE_RUNNING ? readChildMode() : completedFuture(mode),
-            partition.getSession().getLoop())
-        .thenApply(mode -> CheckAncestorsResponse.newBuilder().setMode(mode).build());
+            response ->
+                response.getMode() == ChildMode.CHILD_MODE_RUNNING
+                    ? readChildMode().thenApply(mode -> response.toBuilder().setMode(mode).build())
+                    : completedFuture(response),
+            partition.getSession().getLoop());
   }
 
   /** Completes with an empty run for a schedule or a deleted parent. */

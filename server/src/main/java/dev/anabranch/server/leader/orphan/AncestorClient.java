@@ -37,7 +37,7 @@ public record AncestorClient(Topology topology, GroupRouter router, NamespaceDir
           CheckAncestorsRequest.parser(),
           CheckAncestorsResponse.parser());
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   /** Returns whether {@code run} can be an orphan for which no command has been stored. */
   public boolean mayLackCommand(String namespaceId, RunState run) {
@@ -50,27 +50,53 @@ public record AncestorClient(Topology topology, GroupRouter router, NamespaceDir
    */
   public CompletableFuture<ChildMode> enforceMode(
       Partition partition, WorkflowKey key, RunState run) {
-    return readMode(key.namespaceId(), run)
+    return checkAncestors(key.namespaceId(), run)
         .whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop())
-        .thenCompose(
-            mode ->
-                mode == ChildMode.CHILD_MODE_TERMINATED
-                    ? partition.updateWorkflow(
-                        key,
-                        update -> {
-                          ChildModes.sendCommand(
-                              update.getDecision(),
-                              key.workflowId(),
-                              ChainOrigins.getStartId(run),
-                              mode);
-                          return mode;
-                        })
-                    : completedFuture(mode));
+        .thenCompose(response -> applyMode(partition, key, run, response.getMode()));
   }
 
-  CompletableFuture<ChildMode> readMode(String namespaceId, RunState run) {
+  /** Like {@link #enforceMode}, but also finds a termination above an unknown ancestor. */
+  public CompletableFuture<Boolean> mayAwaitTermination(
+      Partition partition, WorkflowKey key, RunState run) {
+    return checkAncestors(key.namespaceId(), run)
+        .whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop())
+        .thenCompose(
+            response -> {
+              if (response.getMode() == ChildMode.CHILD_MODE_TERMINATED) {
+                return applyMode(partition, key, run, response.getMode()).thenApply(_ -> true);
+              }
+              if (!response.getHasUnknownAncestor()) {
+                return completedFuture(false);
+              }
+              var chain =
+                  TerminationSource.createChain(key.workflowId(), ChainOrigins.getStartId(run));
+              return new TerminationSearch(topology, router, key.namespaceId(), chain)
+                  .mayTerminateTarget();
+            })
+        .whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop());
+  }
+
+  private static CompletableFuture<ChildMode> applyMode(
+      Partition partition, WorkflowKey key, RunState run, ChildMode mode) {
+    return mode == ChildMode.CHILD_MODE_TERMINATED
+        ? partition.updateWorkflow(
+            key,
+            update -> {
+              ChildModes.sendCommand(
+                  update.getDecision(), key.workflowId(), ChainOrigins.getStartId(run), mode);
+              return mode;
+            })
+        : completedFuture(mode);
+  }
+
+  CompletableFuture<CheckAncestorsResponse> checkAncestors(String namespaceId, RunState run) {
     if (!mayBeOrphan(namespaceId, run)) {
-      return completedFuture(ChildMode.CHILD_MODE_RUNNING);
+      return completedFuture(
+          CheckAncestorsResponse.newBuilder()
+              .setMode(ChildMode.CHILD_MODE_RUNNING)
+              .setHasUnknownAncestor(
+                  run.getContinuesScheduledRun() && precedesLossyFailover(namespaceId, run))
+              .build());
     }
     WorkflowExecution parent = run.getStart().getParentWorkflowExecution();
     String parentId =
@@ -85,17 +111,19 @@ public record AncestorClient(Topology topology, GroupRouter router, NamespaceDir
             .setStartId(ChainOrigins.getStartId(run))
             .setHasDerivedMode(hasDerivedMode(run));
     GroupId group = new WorkflowKey(namespaceId, parentId).getGroupId(topology.getPartitionCount());
-    return router
-        .callLeader(
-            topology.getLocalNode().site(), group, CHECK_ANCESTORS, request.build(), CALL_TIMEOUT)
-        .thenApply(CheckAncestorsResponse::getMode);
+    return router.callLeader(
+        topology.getLocalNode().site(), group, CHECK_ANCESTORS, request.build(), CALL_TIMEOUT);
   }
 
   private boolean mayBeOrphan(String namespaceId, RunState run) {
+    return (run.getStart().hasParentWorkflowExecution()
+            || ChainOrigins.namesSchedule(run.getSearchAttributes()))
+        && precedesLossyFailover(namespaceId, run);
+  }
+
+  private boolean precedesLossyFailover(String namespaceId, RunState run) {
     NamespaceRecord namespace = directory.findById(namespaceId);
     return namespace != null
-        && (run.getStart().hasParentWorkflowExecution()
-            || ChainOrigins.namesSchedule(run.getSearchAttributes()))
         && !FailoverPaths.isLossless(
             namespace.getFailoversList(),
             run.getOrigin().getRootVersion(),

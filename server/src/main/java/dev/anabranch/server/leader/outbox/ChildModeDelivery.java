@@ -5,9 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.DetachedChildren;
-import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
@@ -17,7 +15,6 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.store.WorkflowKey;
-import dev.anabranch.server.partition.store.WorkflowRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -113,15 +110,8 @@ final class ChildModeDelivery {
     return DetachedChildren.isTerminationComplete(snapshot.state(), startId)
         ? completedFuture(tipId)
         : partition
-            .readRows(key, rows -> readDetachedChildren(rows, snapshot.getBranch()))
+            .readRows(key, rows -> rows.readDetachedChildren(startId, snapshot.getBranch()))
             .thenCompose(children -> forwardInPages(children, tipId));
-  }
-
-  private List<ChildDetached> readDetachedChildren(WorkflowRows rows, Branch branch) {
-    return rows.readInputOccurrences(InputIds.forDetachedChildren(startId)).stream()
-        .filter(occurrence -> branch.contains(occurrence.getTransitionId()))
-        .flatMap(occurrence -> occurrence.getDetachedChildrenList().stream())
-        .toList();
   }
 
   /** Newest first: the command for a replaced chain can delay later ones to its workflow ID. */

@@ -23,7 +23,6 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -145,15 +144,14 @@ final class MessageDelivery {
     }
     return partition
         .readWorkflow(key)
-        .thenCompose(target -> ancestors.enforceMode(partition, key, target.state().getRun()))
         .thenCompose(
-            mode ->
+            target -> ancestors.mayAwaitTermination(partition, key, target.state().getRun()))
+        .thenCompose(
+            mayAwaitTermination ->
                 partition
                     .readWorkflow(key)
                     .thenApply(
-                        target ->
-                            mode == ChildMode.CHILD_MODE_TERMINATED
-                                || Orphans.isClosedOrphan(target.state())))
+                        target -> mayAwaitTermination || Orphans.isClosedOrphan(target.state())))
         .thenApply(isOrphan -> isOrphan ? DEFERRAL.toBuilder() : response);
   }
 

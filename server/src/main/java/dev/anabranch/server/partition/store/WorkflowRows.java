@@ -11,6 +11,7 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.history.HistorySegment;
@@ -20,6 +21,7 @@ import dev.anabranch.protocol.partition.PurgedInput;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.ChildDetached;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -222,6 +224,14 @@ public final class WorkflowRows {
   public List<InputOccurrence> readInputOccurrences(String inputId) {
     return readRows(
         reader, PartitionTable.INPUT.startKey(key).addString(inputId), InputOccurrence.parser());
+  }
+
+  /** Returns the children that the chain {@code startId} has detached on {@code branch}. */
+  public List<ChildDetached> readDetachedChildren(String startId, Branch branch) {
+    return readInputOccurrences(InputIds.forDetachedChildren(startId)).stream()
+        .filter(occurrence -> branch.contains(occurrence.getTransitionId()))
+        .flatMap(occurrence -> occurrence.getDetachedChildrenList().stream())
+        .toList();
   }
 
   /**
