@@ -270,13 +270,14 @@ public final class WorkflowWriter {
         writeLateSignal(entry, input);
       }
     }
-    if (entry.getHead().getHasRepeatableInputs() && entry.getTree().getSegments().size() > 1) {
-      LostInputs.findOperationId(transition).ifPresent(id -> writeOperation(entry, transition, id));
-    }
+    LostInputs.findOperationId(transition).ifPresent(id -> writeOperation(entry, transition, id));
     transitionListener.accept(entry.getKey(), transition);
   }
 
-  /** Lets the retry of an operation without a receipt supersede its dropped attempt. */
+  /**
+   * Lets the retry of an operation without a receipt supersede its dropped attempt. The row depends
+   * on the transition alone, because all sites must agree on whether that attempt is pending.
+   */
   private void writeOperation(WorkflowEntry entry, Transition transition, String inputId) {
     writeInputOccurrence(
         entry, inputId, InputOccurrence.newBuilder().setTransitionId(transition.getId()).build());

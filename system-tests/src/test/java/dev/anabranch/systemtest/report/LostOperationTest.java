@@ -12,6 +12,7 @@ import dev.anabranch.protocol.reconciliation.DroppedInput;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.simulator.client.RequestFactory;
+import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.DeclaredLoss;
@@ -115,6 +116,30 @@ class LostOperationTest {
 
     assertThat(sites.readHistory()).isEqualTo(expectedHistory);
     assertThat(sites.listDroppedInputs()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESET", "DELETE", "REPLACING_START"})
+  void standbyEndsItsReconciliationWhenTheRetryOfAnOperationWithoutAReceiptArrives(
+      Operation operation) {
+    Deployment sites = new Deployment(operation, FormatVersions.CURRENT);
+    sites.cancelWorkflow(sites.east);
+    sites.scenario.awaitReplication();
+    sites.holdReplication(sites.east, sites.central);
+    NetworkFault tailToWest = sites.holdReplication(sites.east, sites.west);
+    assertThat(sites.tryOperation(sites.east)).isFalse();
+    sites.central.getClient().failOverByForce();
+    ThreeSiteFixture.sendSignal(sites.central, "fork");
+    sites.scenario.runFor(Duration.ofSeconds(1));
+    sites.holdReplication(sites.west, sites.central);
+    tailToWest.heal();
+    sites.scenario.runFor(Duration.ofMillis(500));
+    assertThat(ThreeSiteFixture.getStatus(sites.west).getPendingInputCount()).isOne();
+
+    assertThat(sites.tryOperation(sites.central)).isFalse();
+
+    sites.finishScenario();
+    assertThat(sites.hasEffect()).isTrue();
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.anabranch.server.multisite.replication.standby;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -16,6 +17,8 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.multisite.replication.SnapshotCursor;
 import dev.anabranch.server.multisite.replication.TransitionSink;
+import dev.anabranch.server.multisite.replication.TransitionSink.NamespaceSnapshotPage;
+import dev.anabranch.server.multisite.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.partition.FoldedTransition;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -185,7 +188,7 @@ public final class ReplicatedTransitionStore implements TransitionSink {
         StateChange.Cause.REPLICATION);
     if (entry.getHead().getReconciling()
         && ((hadSalvageableActivity && !entry.hasSalvageableActivity())
-            || !Transitions.getInputIds(transition).isEmpty())) {
+            || !LostInputs.listInputs(transition).isEmpty())) {
       // The active site may have done the work for which this site keeps the dirty flag.
       conflictHandler.recheckWorkflow(entry, transition);
     }
