@@ -15,6 +15,7 @@ import dev.anabranch.cli.tool.CheckCommand;
 import dev.anabranch.cli.tool.ClusterCommand;
 import dev.anabranch.cli.tool.DemoCommand;
 import dev.anabranch.cli.tool.TimeOperationsCommand;
+import dev.anabranch.cli.tool.TimeQueriesCommand;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -77,6 +78,7 @@ public final class AnabranchCommand {
             ClusterCommand.class,
             BenchCommand.class,
             TimeOperationsCommand.class,
+            TimeQueriesCommand.class,
             CheckCommand.class,
             SimulateCommand.class,
             HelpCommand.class));
