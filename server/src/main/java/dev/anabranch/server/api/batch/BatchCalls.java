@@ -97,7 +97,6 @@ public final class BatchCalls {
 
   private CompletableFuture<StartBatchOperationResponse> startBatch(
       StartBatchOperationRequest request, CallContext context) {
-    BatchTargets targets = new BatchTargets(calls, lister, inspector, request);
     if (request.getVisibilityQuery().isEmpty()
         == BatchTargets.listExplicitRuns(request).isEmpty()) {
       throw Errors.createInvalidArgument("Set exactly one of VisibilityQuery and Executions.");
@@ -109,9 +108,8 @@ public final class BatchCalls {
     if (request.hasResetOperation()) {
       var _ = ResetPoints.getTarget(request.getResetOperation());
     }
-    // The count validates the query.
-    return targets
-        .countRuns()
+    return lister
+        .validateQuery(request.getNamespace(), request.getVisibilityQuery())
         .thenCompose(
             _ -> routeCall(START, request.getNamespace(), request.getJobId(), request, context));
   }

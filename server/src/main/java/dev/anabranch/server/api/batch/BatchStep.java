@@ -95,8 +95,9 @@ record BatchStep(
     BatchTargets targets = new BatchTargets(calls, lister, inspector, batch);
     int pageSize =
         Math.min(getPageSize(batch), MAX_PENDING_COUNT - progress.getPendingTargetsCount());
-    return (progress.getTotalCount() == 0 && !progress.getIsRereading()
-            ? targets.countRuns()
+    boolean isFirstPage = progress.getNextPageToken().isEmpty() && !progress.getIsRereading();
+    return (progress.getTotalCount() == 0 && isFirstPage
+            ? targets.estimateRunCount()
             : completedFuture(progress.getTotalCount()))
         .thenCompose(count -> targets.addPage(progress.setTotalCount(count).build(), pageSize))
         .exceptionally(

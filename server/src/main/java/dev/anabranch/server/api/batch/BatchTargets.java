@@ -20,6 +20,7 @@ import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsResponse;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,8 @@ record BatchTargets(
     ChainLister lister,
     TargetInspector inspector,
     StartBatchOperationRequest batch) {
+  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(2);
+
   @SuppressWarnings("deprecation") // Current CLIs still send the field executions.
   static List<WorkflowExecution> listExplicitRuns(StartBatchOperationRequest batch) {
     return Stream.concat(
@@ -47,8 +50,8 @@ record BatchTargets(
         .toList();
   }
 
-  /** Counts the runs, and fails with {@code INVALID_ARGUMENT} for a malformed query. */
-  CompletableFuture<Long> countRuns() {
+  /** Returns the number of runs, or 0 if their count fails or is too expensive. */
+  CompletableFuture<Long> estimateRunCount() {
     if (batch.getVisibilityQuery().isEmpty()) {
       return completedFuture((long) listExplicitRuns(batch).size());
     }
@@ -58,8 +61,11 @@ record BatchTargets(
             CountWorkflowExecutionsRequest.newBuilder()
                 .setNamespace(batch.getNamespace())
                 .setQuery(batch.getVisibilityQuery())
-                .build())
-        .thenApply(CountWorkflowExecutionsResponse::getCount);
+                .build(),
+            COUNT_TIMEOUT)
+        .thenApply(CountWorkflowExecutionsResponse::getCount)
+        // The count is only an estimate, and the first page reports a lasting failure.
+        .exceptionally(_ -> 0L);
   }
 
   /** The wall clock of the newest run's node can be ahead of that of the batch. */

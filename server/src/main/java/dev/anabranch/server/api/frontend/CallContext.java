@@ -40,6 +40,7 @@ public final class CallContext {
   private volatile @Nullable Runnable discardHandler;
   private volatile boolean isLongPoll;
   private volatile boolean isServerCall;
+  private volatile boolean mustBeCheap;
   private volatile ServerCallOptions serverOptions = ServerCallOptions.NONE;
   private volatile Supplier<CompletableFuture<Void>> clientProbe =
       () -> CompletableFuture.completedFuture(null);
@@ -180,6 +181,15 @@ public final class CallContext {
 
   boolean isServerCall() {
     return isServerCall;
+  }
+
+  /** Returns whether this attempt of a query must fail as soon as it proves to be expensive. */
+  public boolean mustBeCheap() {
+    return mustBeCheap;
+  }
+
+  void setMustBeCheap(boolean mustBeCheap) {
+    this.mustBeCheap = mustBeCheap;
   }
 
   /** Runs {@code listener} on the cancelling thread, or at once if the call is cancelled. */

@@ -5,6 +5,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.visibility.ExpensiveQuery;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.api.frontend.CallHeaders;
@@ -65,7 +66,9 @@ public final class ServerCalls {
   public static boolean isPermanentFailure(ApiException error) {
     return switch (error.getCode()) {
       case NOT_FOUND, ALREADY_EXISTS, INVALID_ARGUMENT, UNIMPLEMENTED -> true;
-      case FAILED_PRECONDITION -> !error.hasDetail(NamespaceNotActiveFailure.class);
+      case FAILED_PRECONDITION ->
+          !error.hasDetail(NamespaceNotActiveFailure.class)
+              && !error.hasDetail(ExpensiveQuery.class);
       default -> false;
     };
   }
@@ -98,7 +101,12 @@ public final class ServerCalls {
   /** The future completes on any thread. */
   public <Q extends Message, R extends Message> CompletableFuture<R> callMethod(
       MethodDescriptor<Q, R> method, Q request) {
-    return api.callAsServer(method, request, createContext());
+    return callMethod(method, request, CALL_TIMEOUT);
+  }
+
+  public <Q extends Message, R extends Message> CompletableFuture<R> callMethod(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return api.callAsServer(method, request, createContext(timeout));
   }
 
   /** Runs {@code list} within the limits on lists. */
@@ -109,7 +117,11 @@ public final class ServerCalls {
 
   /** Returns the context of one call of a job. */
   public CallContext createContext() {
-    CallContext context = new CallContext(clock, CALL_TIMEOUT, HEADERS);
+    return createContext(CALL_TIMEOUT);
+  }
+
+  private CallContext createContext(Duration timeout) {
+    CallContext context = new CallContext(clock, timeout, HEADERS);
     context.markServerCall(options);
     return context;
   }

@@ -56,6 +56,13 @@ public final class ChainLister {
     return IndexScan.getKeyOrder(token.getOrder()).compare(sortKey, token.getCursor()) <= 0;
   }
 
+  /** Fails with {@code INVALID_ARGUMENT} unless {@link #listPage} accepts {@code queryText}. */
+  public CompletableFuture<Void> validateQuery(String namespace, String queryText) {
+    return client
+        .parseQuery(directory.getStoredNamespace(namespace, localSite), queryText)
+        .thenAccept(VisibilityClient::requireListQuery);
+  }
+
   /**
    * Returns up to {@code pageSize} matches, and ignores the query's order. The work for a page is
    * bounded, so one that is not the last can be empty.

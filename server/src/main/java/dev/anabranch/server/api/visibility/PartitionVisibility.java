@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
-import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
@@ -34,12 +33,12 @@ import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,15 +52,16 @@ final class PartitionVisibility implements GroupLeader {
   private final WriteLease lease;
   private final LagWindows lagWindows;
   private final Confirmations confirmations;
-  private final NodeClock clock;
+  private final ScanScheduler scheduler;
+  private final Set<ScanTask> tasks = new LinkedHashSet<>();
   private final RunCounters counters;
 
-  PartitionVisibility(Partition partition, NodeClock clock) {
+  PartitionVisibility(Partition partition, ScanScheduler scheduler) {
     this.session = partition.getSession();
     this.lease = partition.getWriteLease();
     this.lagWindows = partition.getLagWindows();
     this.confirmations = partition.getConfirmations();
-    this.clock = clock;
+    this.scheduler = scheduler;
     this.counters = new RunCounters(session);
     partition.addStateListener(this::indexChange);
     new AttributeBackfill(partition, (key, run) -> indexRun(key, run, session)).start();
@@ -180,7 +180,7 @@ final class PartitionVisibility implements GroupLeader {
 
   @Override
   public void close() {
-    // A query waits only for the session's futures, which fail when it closes.
+    List.copyOf(tasks).forEach(ScanTask::cancel);
   }
 
   private static UnusedVersionsResponse readUnusedVersions(
@@ -212,29 +212,15 @@ final class PartitionVisibility implements GroupLeader {
     return WorkflowExecutionInfo.newBuilder().setStatusValue(status).build();
   }
 
-  private CompletableFuture<Boolean> runScan(IndexScan scan, ScanRequest request) {
-    long deadlineNanos =
-        clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMillis());
-    return awaitReadable(request).thenCompose(_ -> runSlices(scan, deadlineNanos));
+  private CompletableFuture<Void> runScan(IndexScan scan, ScanRequest request) {
+    CompletableFuture<Void> readable = awaitReadable(request);
+    ScanTask task = new ScanTask(session, scheduler, scan, request);
+    tasks.add(task);
+    return task.start(readable).whenComplete((_, _) -> tasks.remove(task));
   }
 
   private CompletableFuture<Void> awaitReadable(ScanRequest request) {
     return lease.runRead(request.getNamespaceId(), session::confirmLeadership);
-  }
-
-  /** Each slice queues behind the slices of other scans, and is dropped after the deadline. */
-  private CompletableFuture<Boolean> runSlices(IndexScan scan, long deadlineNanos) {
-    BooleanSupplier isExpired = () -> clock.getMonotonicNanos() - deadlineNanos > 0;
-    if (isExpired.getAsBoolean()) {
-      throw new ApiException(
-          Code.DEADLINE_EXCEEDED,
-          "The query timed out. Add a condition on an indexed attribute or on StartTime.");
-    }
-    return session
-        .readScan(reader -> !isExpired.getAsBoolean() && scan.runSlice(reader))
-        .thenCompose(
-            ended ->
-                ended ? CompletableFuture.completedFuture(true) : runSlices(scan, deadlineNanos));
   }
 
   private void indexChange(StateChange change, KeyValueWriter writer) {

@@ -54,6 +54,9 @@ final class VisibilityClient {
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
+  /** A scan ends early, so that its own error arrives before the peer call times out. */
+  private static final double SCAN_TIMEOUT_FRACTION = 0.9;
+
   private final NodeRuntime runtime;
   private final Topology topology;
   private final GroupRouter router;
@@ -66,8 +69,10 @@ final class VisibilityClient {
 
   /** Attaches the index to this node's partitions, and serves this class's calls there. */
   static void attachIndex(PartitionHost host, NodeRuntime runtime) {
+    // The default number of scan threads.
+    ScanScheduler scheduler = new ScanScheduler(1 + runtime.getDataLoops().size() / 2);
     LeaderEndpoint<PartitionVisibility> endpoint =
-        host.attachService(partition -> new PartitionVisibility(partition, runtime.getClock()));
+        host.attachService(partition -> new PartitionVisibility(partition, scheduler));
     endpoint.register(LIST, PartitionVisibility::listRuns);
     endpoint.register(COUNT, PartitionVisibility::countRuns);
     endpoint.register(ChainLister.LIST_AWAITED_VERSIONS, PartitionVisibility::listAwaitedVersions);
@@ -81,11 +86,15 @@ final class VisibilityClient {
         () -> QueryParser.parseQuery(namespace, text), runtime.getScanExecutor());
   }
 
-  CompletableFuture<RunPage> listRuns(
-      VisibilityQuery query, int pageSize, ByteString pageToken, CallContext context) {
+  static void requireListQuery(VisibilityQuery query) {
     if (query.groupsByStatus()) {
       throw QueryParser.createQueryError("GROUP BY is supported only in a count");
     }
+  }
+
+  CompletableFuture<RunPage> listRuns(
+      VisibilityQuery query, int pageSize, ByteString pageToken, CallContext context) {
+    requireListQuery(query);
     ListPageToken token = PageTokens.parseToken(ListPageToken.parser(), pageToken);
     if (!pageToken.isEmpty()
         && (token.getFormatVersion() != TOKEN_FORMAT_VERSION
@@ -156,20 +165,35 @@ final class VisibilityClient {
       PeerMethod<ScanRequest, R> method,
       Function<GroupId, ScanRequest.Builder> requestFactory,
       CallContext context) {
-    String site = topology.getLocalNode().site();
     List<CompletableFuture<R>> responses = new ArrayList<>();
+    long queryId = runtime.getRandom().nextLong();
     for (int index = 0; index < topology.getPartitionCount(); index++) {
       GroupId group = GroupId.forPartition(index);
       ScanRequest request =
-          requestFactory.apply(group).setTimeoutMillis(context.getReplyTime().toMillis()).build();
+          requestFactory
+              .apply(group)
+              .setQueryId(queryId)
+              .setMustBeCheap(context.mustBeCheap())
+              .build();
       responses.add(
           Futures.retryWhileUnavailable(
               runtime.getDataLoops().getFirst(),
               RETRY_INTERVAL,
               context::getReplyTime,
-              () -> router.callLeader(site, group, method, request, context.getReplyTime())));
+              () -> callPartition(group, method, request, context.getReplyTime())));
     }
     return Futures.collectAll(responses);
+  }
+
+  private <R extends MessageLite> CompletableFuture<R> callPartition(
+      GroupId group, PeerMethod<ScanRequest, R> method, ScanRequest request, Duration timeout) {
+    long scanMillis = (long) (SCAN_TIMEOUT_FRACTION * timeout.toMillis());
+    return router.callLeader(
+        topology.getLocalNode().site(),
+        group,
+        method,
+        request.toBuilder().setTimeoutMillis(scanMillis).build(),
+        timeout);
   }
 
   /** One page of runs. {@code nextPageToken} is empty on the last page. */
