@@ -15,4 +15,18 @@
 | Wait for the current placement alone | After five minutes the new nodes are dead, and the placement names the former voters again. `Placement.leaving_nodes` therefore keeps them until the partition has a leader |
 | Let every placed node compare its log | A learner can have an uncommitted entry that all voters lost in the power cut, and would refuse forever |
 
-Copies from before the site planned the move hold no trace of it. They are the case of `former-members-on-disk-copies.md`.
+## Copies from before the plan
+
+- **Symptom.** Such copies hold no trace of the move. They registered as a restored site while the new nodes were down, and started a local namespace's workflows again.
+- **Cause.** The directory recorded changes of metadata voters only.
+- **Fix.** Before a majority of a partition's replicas moves, the directory stores a `MoveRecord`: a number and the nodes of all partitions. Copies with a lower number register only together
+  with all those nodes. A node with the higher number halts their leader, as one that knows a later member does.
+- **Tests.** `MovedPartitionTest.copiesFromBeforeTheNewNodesJoinedServeNothing` and `copiesFromBeforeAMoveToKnownNodesServeNothing` failed before.
+- **Cost.** A site without its lease replaces one of a partition's three replicas, counted from the last record, and postpones the second.
+
+| Rejected on paper | Reason |
+| --- | --- |
+| Record every placement | An isolated site could replace no dead node. A minority of new nodes cannot form a group of its own |
+| Compare the site state's version | Copies raise it without a lease, for example when they mark the new nodes as dead |
+
+The copies still elect a leader, which serves nothing. With one site no fix is possible; see `former-members-on-disk-copies.md`.

@@ -11,6 +11,7 @@ import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.protocol.membership.HeartbeatResponse;
 import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.MemberState;
+import dev.anabranch.protocol.membership.MoveRecord;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
 import java.time.Duration;
@@ -111,6 +112,11 @@ final class ClusterView implements Topology {
   public List<NodeId> getMetadataVoters() {
     ReplicaStatus status = replicaStatuses.get(GroupId.SITE_METADATA);
     return status == null ? List.of() : ImmutableList.sortedCopyOf(status.voters());
+  }
+
+  @Override
+  public MoveRecord getMoveRecord() {
+    return state.getMoveRecord();
   }
 
   @Override

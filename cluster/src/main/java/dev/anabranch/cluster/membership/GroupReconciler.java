@@ -131,7 +131,7 @@ final class GroupReconciler implements GroupLeader {
     }
     CompletableFuture<?> permission =
         group.kind() == GroupKind.SITE_METADATA
-            ? voterRegistry.recordVoters(voters.stream().map(NodeId::name).toList())
+            ? voterRegistry.permitVoterChange(voters.stream().map(NodeId::name).toList())
             : skipStep();
     return permission
         .thenCompose(

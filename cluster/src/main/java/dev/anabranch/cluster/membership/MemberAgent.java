@@ -338,6 +338,7 @@ final class MemberAgent {
         HeartbeatRequest.newBuilder()
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
+            .setMoveNumber(view.getMoveRecord().getNumber())
             .setIdentity(identity.getLocalIdentity())
             .addAllMemberNames(Lists.transform(view.getState().getMembersList(), Member::getName))
             .setAcceptsDataLoss(replicaHost.acceptsDataLoss() && !hasHadAllPartitions)

@@ -40,7 +40,7 @@ public final class Membership {
   private final GlobalScopeSurvey scopeSurvey;
   private Predicate<String> isRetiredSite = _ -> false;
   private BooleanSupplier hasLease = () -> true;
-  private VoterRegistry voterRegistry = _ -> CompletableFuture.completedFuture(true);
+  private VoterRegistry voterRegistry = new VoterRegistry() {};
 
   /** Blocks while it reads the stored site state from {@code disk}. */
   public Membership(
@@ -78,6 +78,7 @@ public final class Membership {
             router,
             view,
             () -> hasLease.getAsBoolean(),
+            () -> voterRegistry,
             runtime::halt));
     for (GroupKind kind : GroupKind.values()) {
       hostReconciler(kind, runtime.getClock());

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.membership.HeartbeatRequest;
 import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.ReconcileGroupRequest;
@@ -79,8 +80,8 @@ final class Rebalancer {
     for (ReportedGroup reported : tracker.getReports()) {
       List<NodeId> nodes = SiteStates.getPlacedNodes(state, site, reported.group());
       if (!reported.matchesPlacement(nodes)) {
-        if (nodes.stream()
-            .allMatch(node -> reported.hasMember(node) || tracker.isAvailable(node.name()))) {
+        if (!awaitsRecord(state, reported.group())
+            && nodes.stream().allMatch(node -> reported.hasMember(node) || canJoin(state, node))) {
           movableGroups.add(reported);
         }
       } else if (needsLeaderTransfer(reported, nodes.getFirst())
@@ -98,6 +99,18 @@ final class Rebalancer {
         requestStep(group, SiteStates.getPlacedNodes(state, site, group), null);
       }
     }
+  }
+
+  private static boolean awaitsRecord(SiteState state, GroupId group) {
+    return group.kind() == GroupKind.PARTITION
+        && MoveRecords.needsRecord(state.getPartitions(group.index()));
+  }
+
+  /** A node must have the last move's number, by which a leader on disk copies recognizes it. */
+  private boolean canJoin(SiteState state, NodeId node) {
+    return tracker.isAvailable(node.name())
+        && tracker.findHeartbeat(node.name()).map(HeartbeatRequest::getMoveNumber).orElse(0L)
+            >= state.getMoveRecord().getNumber();
   }
 
   /**

@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +69,12 @@ final class SiteController implements GroupLeader {
   private final LostPartitionDetector lostPartitionDetector;
   private final RandomGenerator random;
   private final BooleanSupplier hasLease;
+  private final VoterRegistry voterRegistry;
   private final BiConsumer<String, Throwable> haltHandler;
   private final NodeClock clock;
   private long confirmationExpiryNanos;
   private long tickCount;
+  private boolean isRecordingMove;
   private SiteState stagedState;
   private SiteState committedState;
 
@@ -84,6 +87,7 @@ final class SiteController implements GroupLeader {
     // A quorum has just committed the first entry of this session.
     this.confirmationExpiryNanos = clock.getMonotonicNanos() + CONFIRMATION_LIFETIME.toNanos();
     this.hasLease = context.hasLease();
+    this.voterRegistry = context.voterRegistry().get();
     this.haltHandler = context.haltHandler();
     this.transport = context.transport();
     this.site = options.localNode().site();
@@ -111,6 +115,7 @@ final class SiteController implements GroupLeader {
       GroupRouter router,
       ClusterView view,
       BooleanSupplier hasLease,
+      Supplier<VoterRegistry> voterRegistry,
       BiConsumer<String, Throwable> haltHandler) {}
 
   /** The founding state is not stored: every founder has it, and the first change stores a row. */
@@ -229,13 +234,14 @@ final class SiteController implements GroupLeader {
   }
 
   /**
-   * Returns whether the sender knows of a member or a removal that this group does not. The group
-   * then runs on disk copies, and the sender can have the site's current data.
+   * Returns whether the sender knows of a member, a removal or a move that this group does not. The
+   * group then runs on disk copies, and the sender can have the site's current data.
    */
   private boolean hasLaterState(HeartbeatRequest request) {
     return request.getIdentity().getFoundingId() != 0
         && (!NodeGenerations.containsRemovals(
                 stagedState.getGenerationsMap(), request.getIdentity().getGenerationsMap())
+            || request.getMoveNumber() > stagedState.getMoveRecord().getNumber()
             || request.getMemberNamesList().stream()
                 .anyMatch(name -> SiteStates.findMember(stagedState, name) == null));
   }
@@ -285,6 +291,7 @@ final class SiteController implements GroupLeader {
       stagedState.getMembersList().forEach(this::updateGeneration);
       updateSlowNodes();
       updateLeavingNodes();
+      recordMove();
     } else if (view.getSiteGroups().stream().allMatch(group -> tracker.findReport(group) != null)) {
       LOG.info("Site {} is founded", site);
       stageState(
@@ -350,6 +357,26 @@ final class SiteController implements GroupLeader {
     if (!state.getPartitionsList().equals(stagedState.getPartitionsList())) {
       stageState(state.build());
     }
+  }
+
+  /** The next tick repeats a request that has failed. */
+  private void recordMove() {
+    SiteState state = stagedState;
+    if (isRecordingMove || state.getPartitionsList().stream().noneMatch(MoveRecords::needsRecord)) {
+      return;
+    }
+    isRecordingMove = true;
+    Futures.handleOutcome(
+        session
+            .awaitCommit()
+            .thenCompose(_ -> voterRegistry.permitMove(MoveRecords.createNextRecord(state))),
+        session.getLoop(),
+        (_, failure) -> {
+          isRecordingMove = false;
+          if (failure == null) {
+            stageState(MoveRecords.applyRecord(stagedState, state));
+          }
+        });
   }
 
   private void updateSlowNodes() {

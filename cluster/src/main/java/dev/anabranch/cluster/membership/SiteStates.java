@@ -61,9 +61,9 @@ final class SiteStates {
         PlacementPlanner.planPartitions(
             members, state.getPartitionsList(), state.getReplicaCount());
     for (int index = 0; index < placements.size(); index++) {
-      planned.setPartitions(
-          index,
-          replaceLeavingNodes(placements.get(index), streamNodes(state.getPartitions(index))));
+      Placement previous = state.getPartitions(index);
+      Placement placement = replaceLeavingNodes(placements.get(index), streamNodes(previous));
+      planned.setPartitions(index, MoveRecords.addUnrecordedNodes(placement, previous));
     }
     return planned.build();
   }
@@ -80,7 +80,7 @@ final class SiteStates {
     return createNodeIds(site, streamNodes(state.getPartitions(partition.index())).toList());
   }
 
-  private static Stream<String> streamNodes(Placement placement) {
+  static Stream<String> streamNodes(Placement placement) {
     return Stream.concat(
         placement.getNodesList().stream(), placement.getLeavingNodesList().stream());
   }

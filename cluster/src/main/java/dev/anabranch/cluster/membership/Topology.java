@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.membership;
 
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.membership.MoveRecord;
 import java.util.List;
 
 /** This node's view of the deployment. Thread-safe. */
@@ -32,6 +33,9 @@ public interface Topology {
    * Returns the voters in this node's replica of the site metadata group, sorted, if it has one.
    */
   List<NodeId> getMetadataVoters();
+
+  /** Returns the local site's last recorded move of partitions. */
+  MoveRecord getMoveRecord();
 
   /**
    * Returns the live nodes that send their heartbeats to this node, while it leads the site

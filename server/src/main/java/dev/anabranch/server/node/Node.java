@@ -164,7 +164,7 @@ public final class Node implements AutoCloseable {
 
   private void wireAdmin(NodeRuntime runtime, NodeConfig config) {
     membership.setLeaseCheck(failover::hasLease);
-    membership.setVoterRegistry(failover::permitVoterChange);
+    membership.setVoterRegistry(failover);
     membership.setRetirementCheck(
         site -> failover.getDirectory().getSnapshot().getSite(site).getRetired());
     new AdminModule(runtime, membership, failover, config.deployment()).registerCalls(api);

@@ -2,6 +2,8 @@ package dev.anabranch.systemtest.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
@@ -81,8 +83,8 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     if (hasEmptyDisks) {
       verifyFoundersAwaitSite();
     } else {
-      // A partition of the copies waits for the current node, so its voters are not ready.
       verifyFoundersGetNoLease();
+      verifyOnlyNodesOfTheWaitingPartitionAreNotReady(currentNode);
     }
     currentClient.signalWorkflow("shipment", "released");
     cut.heal();
@@ -90,6 +92,22 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     var description = createClient(currentNode, Scenario.NAMESPACE).describeNamespace();
     assertThat(description.getLease().getRemainingMillis()).isPositive();
     assertThat(currentClient.listRuns()).hasSize(1);
+  }
+
+  /**
+   * A partition of the copies was moving from the first founder to {@code awaitedNode}, and elects
+   * no leader without it.
+   */
+  private void verifyOnlyNodesOfTheWaitingPartitionAreNotReady(SimulatedNode awaitedNode) {
+    for (SimulatedNode founder : founders) {
+      assertThat(founder.findNode().getReplicaHost().getStatuses())
+          .filteredOn(status -> status.group().kind() != GroupKind.GLOBAL_METADATA)
+          .filteredOn(ReplicaStatus::recovering)
+          .singleElement()
+          .extracting(status -> status.electionWait().silentVoters())
+          .isEqualTo(List.of(awaitedNode.getNodeId()));
+    }
+    assertThat(founders).filteredOn(SimulatedNode::isReady).containsExactly(founders.getFirst());
   }
 
   @Test

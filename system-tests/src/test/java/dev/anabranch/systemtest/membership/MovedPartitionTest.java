@@ -20,12 +20,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One of east's partitions has moved to added nodes. The founders, which are still the metadata
- * voters, return on disk copies from during that move, while the added nodes are down.
+ * voters, return on disk copies from before or during that move, while the added nodes are down.
  */
 final class MovedPartitionTest extends FormerNodesFixture {
   /** After 300 s the added nodes are dead, and the partitions are placed on the founders again. */
@@ -37,6 +38,64 @@ final class MovedPartitionTest extends FormerNodesFixture {
     List<SimulatedNode> addedNodes = addNodes();
     List<VirtualDisk.Image> images = east.copyDisks();
     cut.heal();
+
+    List<String> workflowIds = verifyCopiesRefuseStarts(images, addedNodes, outageSeconds);
+
+    addedNodes.forEach(SimulatedNode::start);
+    scenario.runFor(SETTLING_TIME);
+    assertThat(east.getNodes()).allMatch(SimulatedNode::isReady);
+    ScenarioClient laterClient = createClient(founders.getFirst(), LOCAL_NAMESPACE);
+    workflowIds.forEach(id -> laterClient.signalWorkflow(id, "released"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 340})
+  void copiesFromBeforeTheNewNodesJoinedServeNothing(int outageSeconds) {
+    createLocalNamespace();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    List<SimulatedNode> addedNodes = addNodes();
+
+    List<String> workflowIds = verifyCopiesRefuseStarts(images, addedNodes, outageSeconds);
+
+    verifyDataAfterFoundersAreWiped(addedNodes, workflowIds);
+  }
+
+  /** The copies know all nodes and their IDs, so only the placement has changed since. */
+  @Test
+  void copiesFromBeforeAMoveToKnownNodesServeNothing() {
+    createLocalNamespace();
+    List<SimulatedNode> addedNodes = addNodes();
+    addedNodes.forEach(node -> node.getMachine().killProcess());
+    scenario.runFor(Duration.ofMinutes(7));
+    List<VirtualDisk.Image> images = east.copyDisks();
+    addedNodes.forEach(SimulatedNode::start);
+
+    List<String> workflowIds =
+        verifyCopiesRefuseStarts(images, addedNodes, /* outageSeconds= */ 40);
+
+    verifyDataAfterFoundersAreWiped(addedNodes, workflowIds);
+  }
+
+  @Test
+  void wholeSiteOnCopiesFromBeforeAMoveResumesUnattended() {
+    createLocalNamespace();
+    List<VirtualDisk.Image> images = east.copyDisks();
+    List<SimulatedNode> addedNodes = addNodes();
+    scenario.runFor(SETTLING_TIME);
+    east.killNodes();
+    addedNodes.forEach(node -> node.getMachine().getDisk().wipe());
+    // No other site has the local namespace.
+    scenario.expectLossOfConfirmedHistory();
+
+    startFounders(images);
+    addedNodes.forEach(SimulatedNode::start);
+
+    waitUntilFoundersServe();
+  }
+
+  /** Returns the IDs of the workflows that only {@code addedNodes} store. */
+  private List<String> verifyCopiesRefuseStarts(
+      List<VirtualDisk.Image> images, List<SimulatedNode> addedNodes, int outageSeconds) {
     scenario.runFor(SETTLING_TIME);
     ScenarioClient client = createClient(founders.getFirst(), LOCAL_NAMESPACE);
     List<String> workflowIds = selectWorkflowIds(client, addedNodes);
@@ -48,11 +107,28 @@ final class MovedPartitionTest extends FormerNodesFixture {
 
     assertThat(startWorkflowsAgain(workflowIds))
         .noneMatch(start -> start.state() == Future.State.SUCCESS);
+    return workflowIds;
+  }
+
+  /** Follows the message with which the founders' metadata leader halts. */
+  private void verifyDataAfterFoundersAreWiped(
+      List<SimulatedNode> addedNodes, List<String> workflowIds) {
     addedNodes.forEach(SimulatedNode::start);
     scenario.runFor(SETTLING_TIME);
-    assertThat(east.getNodes()).allMatch(SimulatedNode::isReady);
-    ScenarioClient laterClient = createClient(founders.getFirst(), LOCAL_NAMESPACE);
-    workflowIds.forEach(id -> laterClient.signalWorkflow(id, "released"));
+    assertThat(founders.stream().flatMap(node -> node.getMachine().getHaltCauses().stream()))
+        .isNotEmpty();
+    assertThat(addedNodes).allMatch(node -> node.getMachine().isRunning());
+
+    // The partition that has not moved has only the founders' disks.
+    scenario.expectLossOfConfirmedHistory();
+    founders.forEach(founder -> founder.getMachine().killProcess());
+    founders.forEach(founder -> founder.getMachine().getDisk().wipe());
+    // The founders have used the next terms of the added nodes.
+    east.expectSecondFounding();
+    founders.forEach(SimulatedNode::startAcceptingDataLoss);
+    scenario.runFor(SETTLING_TIME);
+    ScenarioClient client = createClient(founders.getFirst(), LOCAL_NAMESPACE);
+    workflowIds.forEach(id -> client.signalWorkflow(id, "released"));
   }
 
   /** Returns IDs in the partition that has moved. The other one has only the founders' disks. */

@@ -3,10 +3,12 @@ package dev.anabranch.server.multisite.failover;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.membership.VoterRegistry;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.lease.VoterChange;
+import dev.anabranch.protocol.membership.MoveRecord;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.server.config.NodeConfig.InitialNamespace;
 import dev.anabranch.server.namespace.DirectoryCache;
@@ -20,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Builds a node's directory, lease and failover services. Create it before the node starts. */
-public final class FailoverModule {
+public final class FailoverModule implements VoterRegistry {
   private static final Duration VOTER_CHANGE_TIMEOUT = Duration.ofSeconds(4);
 
   private final FailoverContext context;
@@ -98,6 +100,7 @@ public final class FailoverModule {
   }
 
   /** See {@link LeaseHolder#permitVoterChange}. */
+  @Override
   public CompletableFuture<?> permitVoterChange(List<String> names) {
     return context
         .router()
@@ -106,6 +109,19 @@ public final class FailoverModule {
             GroupId.SITE_METADATA,
             LeaseProtocol.PERMIT_VOTER_CHANGE,
             VoterChange.newBuilder().addAllNames(names).build(),
+            VOTER_CHANGE_TIMEOUT);
+  }
+
+  /** See {@link LeaseHolder#permitMove}. */
+  @Override
+  public CompletableFuture<?> permitMove(MoveRecord move) {
+    return context
+        .router()
+        .callLeader(
+            context.getLocalSite(),
+            GroupId.SITE_METADATA,
+            LeaseProtocol.PERMIT_MOVE,
+            move,
             VOTER_CHANGE_TIMEOUT);
   }
 

@@ -17,6 +17,7 @@ import dev.anabranch.protocol.lease.GrantRequest;
 import dev.anabranch.protocol.lease.GrantResponse;
 import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.lease.SiteIdentity;
+import dev.anabranch.protocol.membership.MoveRecord;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.MetadataVoters;
 import dev.anabranch.protocol.namespace.RegisterSiteCommand;
@@ -235,38 +236,56 @@ final class LeaseHolder {
    * MetadataVoterRecords}. A site that has declared the others lost decides alone.
    */
   CompletableFuture<Empty> permitVoterChange(List<String> names) {
+    return permitChange(names, getLastMove());
+  }
+
+  /** Succeeds once the site's partitions may move to the nodes of {@code move}. */
+  CompletableFuture<Empty> permitMove(MoveRecord move) {
+    List<String> names = getSiteRecord().getMetadataVoters().getNamesList();
+    return permitChange(names.isEmpty() ? listVoterNames() : names, move);
+  }
+
+  /** The site's own record is the later one after a move under a declaration. */
+  private MoveRecord getLastMove() {
+    MoveRecord local = context.topology().getMoveRecord();
+    MoveRecord recorded = getSiteRecord().getMetadataVoters().getMoveRecord();
+    return local.getNumber() > recorded.getNumber() ? local : recorded;
+  }
+
+  private CompletableFuture<Empty> permitChange(List<String> names, MoveRecord move) {
     if (!context.isMultiSite() || context.cache().hasPendingDeclaration()) {
       return CompletableFuture.completedFuture(Empty.getDefaultInstance());
     }
     if (getStatus().getRemainingMillis() == 0 || !isRegistered(identity)) {
-      throw new ApiException(
-          Code.UNAVAILABLE, "A change of metadata voters needs the site's lease.");
+      throw new ApiException(Code.UNAVAILABLE, "A change of voters needs the site's lease.");
     }
-    return areVotersRecorded(names)
+    return areVotersRecorded(names, move)
         ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
-        : recordVoters(names);
+        : recordVoters(names, move);
   }
 
-  private boolean areVotersRecorded(List<String> names) {
+  private boolean areVotersRecorded(List<String> names, MoveRecord move) {
+    MetadataVoters recorded = getSiteRecord().getMetadataVoters();
     return isRegistered(identity)
-        && getSiteRecord().getMetadataVoters().getNamesList().equals(names);
+        && recorded.getNamesList().equals(names)
+        && recorded.getMoveRecord().equals(move);
   }
 
   /** The site first commits a new renewal count, which every earlier copy of its disks lacks. */
-  private CompletableFuture<Empty> recordVoters(List<String> names) {
+  private CompletableFuture<Empty> recordVoters(List<String> names, MoveRecord move) {
     stageNextRenewal();
     DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
     command
         .getRecordVotersBuilder()
         .setSite(context.getLocalSite())
         .setIncarnation(identity.getIncarnation())
-        .setMetadataVoters(describeVoters(names, identity));
+        .setMetadataVoters(describeVoters(names, move, identity));
     return session
         .confirmLeadership()
         .thenCompose(_ -> context.directoryClient().sendCommand(command, CALL_TIMEOUT))
         .thenApply(
             _ -> {
-              if (!areVotersRecorded(names)) {
+              if (!areVotersRecorded(names, move)) {
                 throw new ApiException(
                     Code.UNAVAILABLE, "The directory has not recorded the voters " + names + ".");
               }
@@ -274,9 +293,11 @@ final class LeaseHolder {
             });
   }
 
-  private static MetadataVoters describeVoters(List<String> names, SiteIdentity requester) {
+  private static MetadataVoters describeVoters(
+      List<String> names, MoveRecord move, SiteIdentity requester) {
     return MetadataVoters.newBuilder()
         .addAllNames(names)
+        .setMoveRecord(move)
         .setRenewalCount(requester.getRenewalCount())
         .build();
   }
@@ -286,10 +307,14 @@ final class LeaseHolder {
     List<String> names = listVoterNames();
     long recordAge =
         identity.getRenewalCount() - getSiteRecord().getMetadataVoters().getRenewalCount();
-    if (!isRecordingVoters && recordAge > VOTER_CHANGE_RENEWAL_COUNT && !areVotersRecorded(names)) {
+    if (!isRecordingVoters
+        && recordAge > VOTER_CHANGE_RENEWAL_COUNT
+        && !areVotersRecorded(names, getLastMove())) {
       isRecordingVoters = true;
       Futures.handleOutcome(
-          recordVoters(names), session.getLoop(), (_, _) -> isRecordingVoters = false);
+          recordVoters(names, getLastMove()),
+          session.getLoop(),
+          (_, _) -> isRecordingVoters = false);
     }
   }
 
@@ -315,7 +340,8 @@ final class LeaseHolder {
               .setSite(context.getLocalSite())
               .setIncarnation(requester.getIncarnation())
               .setHadLease(requester.getRenewalCount() > 0)
-              .setMetadataVoters(describeVoters(listVoterNames(), requester))
+              .setMetadataVoters(
+                  describeVoters(listVoterNames(), context.topology().getMoveRecord(), requester))
               .addAllLiveNodeNames(Lists.transform(liveNodes, NodeId::name))
               .setFoundedByOperator(isFirstRegistration)
               .addAllNodeNames(

@@ -12,6 +12,7 @@ import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.lease.LeaseUpdate;
 import dev.anabranch.protocol.lease.VoterChange;
 import dev.anabranch.protocol.lease.VoterReport;
+import dev.anabranch.protocol.membership.MoveRecord;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import java.time.Duration;
 
@@ -59,6 +60,10 @@ final class LeaseProtocol {
   static final PeerMethod<VoterChange, Empty> PERMIT_VOTER_CHANGE =
       new PeerMethod<>(
           "lease.permit-voter-change", TrafficClass.CONTROL, VoterChange.parser(), Empty.parser());
+
+  static final PeerMethod<MoveRecord, Empty> PERMIT_MOVE =
+      new PeerMethod<>(
+          "lease.permit-move", TrafficClass.CONTROL, MoveRecord.parser(), Empty.parser());
 
   static final PeerMethod<DeclareSitesLostRequest, DeclareSitesLostResponse> DECLARE_SITES_LOST =
       new PeerMethod<>(

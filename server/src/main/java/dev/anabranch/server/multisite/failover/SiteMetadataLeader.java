@@ -66,6 +66,8 @@ final class SiteMetadataLeader implements GroupLeader {
         LeaseProtocol.PERMIT_VOTER_CHANGE,
         (leader, change) -> leader.leaseHolder.permitVoterChange(change.getNamesList()));
     endpoint.register(
+        LeaseProtocol.PERMIT_MOVE, (leader, move) -> leader.leaseHolder.permitMove(move));
+    endpoint.register(
         LeaseProtocol.GET_STATUS,
         (leader, _) -> CompletableFuture.completedFuture(leader.leaseHolder.getStatus()));
   }
