@@ -61,11 +61,29 @@ public final class ActivityTaskHandler {
     return Optional.of(ActivityPollResponses.buildResponse(decision, scheduledEventId));
   }
 
+  /** Calls {@link #releaseAttempt} for each attempt that runs under {@code requestId}. */
+  public static void releaseAttempts(Decision decision, String requestId) {
+    for (PendingActivity activity : decision.getRun().getActivitiesList()) {
+      if (decision.hasOpenRun()
+          && Activities.isRunning(activity)
+          && activity.getRequestId().equals(requestId)) {
+        releaseActivity(decision, activity);
+      }
+    }
+  }
+
   /** Undoes the start of an attempt that no worker received. */
   public static void releaseAttempt(Decision decision, TaskToken token) {
-    PendingActivity activity = requireRunningActivity(decision, token);
+    releaseActivity(decision, requireRunningActivity(decision, token));
+  }
+
+  private static void releaseActivity(Decision decision, PendingActivity activity) {
     if (activity.getCancelRequestedEventId() != 0) {
-      cancel(decision, token, RespondActivityTaskCanceledRequest.getDefaultInstance());
+      var attributes =
+          ActivityTaskCanceledEventAttributes.newBuilder()
+              .setLatestCancelRequestedEventId(activity.getCancelRequestedEventId());
+      Activities.closeAsCanceled(decision, activity, attributes);
+      WorkflowTaskScheduler.notifyWorkflow(decision);
       return;
     }
     decision.appendRecord(

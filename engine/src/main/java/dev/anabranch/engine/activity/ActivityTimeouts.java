@@ -43,10 +43,16 @@ public final class ActivityTimeouts {
     return getTimeoutMillis(activity, getEarliestTimeout(activity)) <= decision.getTimeMillis();
   }
 
-  /** Records the timeouts and backoffs that have elapsed. Returns whether any activity ended. */
-  public static boolean fireDueDeadlines(Decision decision) {
+  /**
+   * Records the elapsed deadlines of the activities that match {@code filter}. Returns whether any
+   * activity ended.
+   */
+  public static boolean fireDueDeadlines(Decision decision, Predicate<PendingActivity> filter) {
     boolean hasClosedActivity = false;
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
+      if (!filter.test(activity)) {
+        continue;
+      }
       if (isTimeoutDue(decision, activity)) {
         hasClosedActivity |= timeOutAttempt(decision, activity, getEarliestTimeout(activity));
       } else if (getDeadlineMillis(activity) <= decision.getTimeMillis()) {

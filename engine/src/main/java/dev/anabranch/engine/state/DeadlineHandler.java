@@ -6,6 +6,8 @@ import dev.anabranch.engine.run.RunTimeouts;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.task.WorkflowTaskTimeouts;
 import dev.anabranch.engine.timer.TimerHandler;
+import dev.anabranch.protocol.state.PendingActivity;
+import java.util.function.Predicate;
 
 /** Records the timeouts, timers and backoffs that have elapsed. */
 public final class DeadlineHandler {
@@ -13,6 +15,12 @@ public final class DeadlineHandler {
 
   /** Records nothing if no deadline is due, so a stale timer entry is harmless (R4). */
   public static void fireDueDeadlines(Decision decision) {
+    fireDueDeadlines(decision, _ -> true);
+  }
+
+  /** Leaves the activities that do not match {@code activityFilter} unchanged. */
+  public static void fireDueDeadlines(
+      Decision decision, Predicate<PendingActivity> activityFilter) {
     if (Deadlines.getNextDeadlineMillis(decision.getState()) > decision.getTimeMillis()) {
       return;
     }
@@ -26,7 +34,7 @@ public final class DeadlineHandler {
     }
     WorkflowTaskTimeouts.fireDueDeadline(decision);
     boolean hasFiredTimer = TimerHandler.fireDueTimers(decision);
-    boolean hasClosedActivity = ActivityTimeouts.fireDueDeadlines(decision);
+    boolean hasClosedActivity = ActivityTimeouts.fireDueDeadlines(decision, activityFilter);
     if (hasFiredTimer || hasClosedActivity) {
       WorkflowTaskScheduler.notifyWorkflow(decision);
     }

@@ -12,6 +12,7 @@ import dev.anabranch.server.partition.store.WorkflowRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -104,4 +105,10 @@ public interface Partition {
 
   /** Call it from the service's factory. */
   void addStateListener(StateListener listener);
+
+  /**
+   * Sets the handler that decides on a workflow with a due deadline. Call it from the service's
+   * factory.
+   */
+  void setDeadlineHandler(Consumer<WorkflowTransaction> handler);
 }

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Visits timer rows as they fall due.
@@ -46,6 +47,8 @@ final class TimerService {
   private final TimerIndex index;
   private final Map<String, Wakeup> wakeups = new HashMap<>();
   private final Map<String, Long> writableSinceMillis = new HashMap<>();
+  private Consumer<WorkflowTransaction> deadlineHandler =
+      update -> DeadlineHandler.fireDueDeadlines(update.getDecision());
 
   private record Wakeup(long timeMillis, ScheduledTask task) {}
 
@@ -55,6 +58,10 @@ final class TimerService {
     this.context = store.getContext();
     this.lease = store.getWriteLease();
     this.index = index;
+  }
+
+  void setDeadlineHandler(Consumer<WorkflowTransaction> handler) {
+    deadlineHandler = handler;
   }
 
   void start() {
@@ -190,7 +197,7 @@ final class TimerService {
                 entry,
                 inputs,
                 update -> {
-                  DeadlineHandler.fireDueDeadlines(update.getDecision());
+                  deadlineHandler.accept(update);
                   return true;
                 }));
     // The pipeline has logged any failure. The row stays, so the next visit repeats the attempt.

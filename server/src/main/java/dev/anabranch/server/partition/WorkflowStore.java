@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -297,6 +298,11 @@ public final class WorkflowStore implements Partition {
   @Override
   public void addDecisionHook(DecisionHook hook) {
     pipeline.addHook(hook);
+  }
+
+  @Override
+  public void setDeadlineHandler(Consumer<WorkflowTransaction> handler) {
+    timerService.setDeadlineHandler(handler);
   }
 
   @Override

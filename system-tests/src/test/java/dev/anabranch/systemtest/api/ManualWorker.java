@@ -2,9 +2,11 @@ package dev.anabranch.systemtest.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
+import dev.anabranch.simulator.scenario.SimulatedNode;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
@@ -140,5 +142,30 @@ final class ManualWorker {
             .setTaskQueueType(TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY)
             .setReportStats(true)
             .build());
+  }
+
+  /**
+   * Connects {@code worker} to the only partition's leader, and {@code remoteWorker} to the
+   * returned node.
+   */
+  static SimulatedNode connectToLeaderAndFollower(
+      Scenario scenario, ManualWorker worker, ManualWorker remoteWorker) {
+    scenario.runFor(Duration.ofSeconds(10));
+    SimulatedNode follower = null;
+    for (SimulatedNode node : scenario.getNodes()) {
+      boolean isLeader =
+          node.findNode().getReplicaHost().getStatuses().stream()
+              .anyMatch(
+                  status ->
+                      status.group().kind() == GroupKind.PARTITION
+                          && node.getNodeId().equals(status.leader()));
+      if (isLeader) {
+        worker.getClient().getChannel().moveToSite(node.getDirectAddress());
+      } else {
+        follower = node;
+      }
+    }
+    remoteWorker.getClient().getChannel().moveToSite(follower.getDirectAddress());
+    return follower;
   }
 }

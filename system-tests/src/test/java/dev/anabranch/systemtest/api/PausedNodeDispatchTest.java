@@ -3,7 +3,6 @@ package dev.anabranch.systemtest.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
-import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.simulator.client.ApiChannel;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.Scenario;
@@ -131,24 +130,7 @@ class PausedNodeDispatchTest {
     return command;
   }
 
-  /** Connects {@code worker} to the leader, and {@code pausedWorker} to the returned node. */
   private SimulatedNode connectWorkers() {
-    scenario.runFor(Duration.ofSeconds(10));
-    SimulatedNode follower = null;
-    for (SimulatedNode node : scenario.getNodes()) {
-      boolean isLeader =
-          node.findNode().getReplicaHost().getStatuses().stream()
-              .anyMatch(
-                  status ->
-                      status.group().kind() == GroupKind.PARTITION
-                          && node.getNodeId().equals(status.leader()));
-      if (isLeader) {
-        worker.getClient().getChannel().moveToSite(node.getDirectAddress());
-      } else {
-        follower = node;
-      }
-    }
-    pausedWorker.getClient().getChannel().moveToSite(follower.getDirectAddress());
-    return follower;
+    return ManualWorker.connectToLeaderAndFollower(scenario, worker, pausedWorker);
   }
 }

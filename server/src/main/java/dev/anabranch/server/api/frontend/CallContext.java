@@ -12,6 +12,7 @@ import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -37,7 +38,7 @@ public final class CallContext {
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private final @Nullable MemoryBudget responseBudget;
   private volatile @Nullable WireRequest wireRequest;
-  private volatile @Nullable Runnable discardHandler;
+  private final AtomicReference<@Nullable Runnable> discardHandler = new AtomicReference<>();
   private volatile boolean isLongPoll;
   private volatile boolean isServerCall;
   private volatile boolean mustBeCheap;
@@ -175,6 +176,11 @@ public final class CallContext {
     serverOptions = options;
   }
 
+  /** Sets the ID under which the leader starts the tasks of this call's response. */
+  void setCallId(String callId) {
+    serverOptions = new ServerCallOptions(callId, "");
+  }
+
   ServerCallOptions getServerOptions() {
     return serverOptions;
   }
@@ -214,17 +220,16 @@ public final class CallContext {
   }
 
   /** Runs {@code handler} if the response is never sent: at once if the call is cancelled. */
-  void setDiscardHandler(Runnable handler) {
+  public void setDiscardHandler(Runnable handler) {
+    discardHandler.set(handler);
     if (isCancelled()) {
-      handler.run();
-    } else {
-      discardHandler = handler;
+      discardResponse();
     }
   }
 
-  /** Reports that no byte of the call's successful response was sent. Call it at most once. */
+  /** Reports that the client cannot receive the call's response with the status OK. */
   public void discardResponse() {
-    Runnable handler = discardHandler;
+    Runnable handler = discardHandler.getAndSet(null);
     if (handler != null) {
       handler.run();
     }

@@ -234,7 +234,10 @@ public final class WorkflowRouter {
     }
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
     Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
-    boolean claimsPolls = canClaimPolls && requestBytes.size() <= MAX_CLAIMING_REQUEST_BYTES;
+    boolean claimsPolls =
+        canClaimPolls
+            && matcher.canClaimPolls(key)
+            && requestBytes.size() <= MAX_CLAIMING_REQUEST_BYTES;
     Futures.logUnexpectedFailure(call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
     return call.result.thenApply(WorkflowReply::getResponse);
   }

@@ -10,30 +10,24 @@ import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.leader.matching.CacheEvictions;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.QueueKey;
-import dev.anabranch.server.leader.matching.StartedTasks;
 import dev.anabranch.server.leader.workflow.QueryTokens;
 import dev.anabranch.server.leader.workflow.WorkflowMethods;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.command.v1.Command;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The calls in which a worker reports on a workflow task or a query task. */
 final class WorkflowTaskCalls {
   /** Further activities of one workflow task go through the backlog. */
   private static final int MAX_RESERVED_POLL_COUNT = 8;
-
-  /** The response of a faster call is not parsed. */
-  private static final Duration MAX_UNCHECKED_CALL_DURATION = Duration.ofMillis(250);
 
   private final WorkflowRouter router;
   private final Matcher matcher;
@@ -55,26 +49,15 @@ final class WorkflowTaskCalls {
       RespondWorkflowTaskCompletedRequest request, CallContext context) {
     WorkflowKey key = resolveKey(request.getNamespace(), request.getTaskToken());
     List<QueueKey> expectedQueues = listActivityQueues(key, request);
-    Duration initialRemainingTime = context.getRemainingTime();
-    return router
-        .callWithoutParsing(
-            WorkflowMethods.COMPLETE_WORKFLOW_TASK,
-            key,
-            QueryResultLimit.limitResults(request),
-            context,
-            expectedQueues)
-        .thenApply(
-            response ->
-                omitExpiredTasks(
-                    key, response, initialRemainingTime.minus(context.getRemainingTime())))
-        .thenApply(
-            response -> {
-              context.setDiscardHandler(
-                  () ->
-                      releaseEagerTasks(
-                          key, WorkflowMethods.COMPLETE_WORKFLOW_TASK.parseResponse(response)));
-              return response;
-            });
+    Supplier<CompletableFuture<ByteString>> call =
+        () ->
+            router.callWithoutParsing(
+                WorkflowMethods.COMPLETE_WORKFLOW_TASK,
+                key,
+                QueryResultLimit.limitResults(request),
+                context,
+                expectedQueues);
+    return EagerTasks.completeTask(matcher, key, request, context, call);
   }
 
   private CompletableFuture<RespondWorkflowTaskFailedResponse> failTask(
@@ -116,38 +99,5 @@ final class WorkflowTaskCalls {
                 QueueKey.forActivities(key.namespaceId(), activity.getTaskQueue().getName())
                     .withVersion(versionId))
         .toList();
-  }
-
-  /** Gives back each eager task that can have timed out, as during a pause of this node. */
-  private ByteString omitExpiredTasks(WorkflowKey key, ByteString bytes, Duration callDuration) {
-    if (callDuration.compareTo(MAX_UNCHECKED_CALL_DURATION) <= 0) {
-      return bytes;
-    }
-    var response = WorkflowMethods.COMPLETE_WORKFLOW_TASK.parseResponse(bytes);
-    var validTasks = response.toBuilder().clearActivityTasks();
-    var expiredTasks = RespondWorkflowTaskCompletedResponse.newBuilder();
-    if (response.hasWorkflowTask()
-        && StartedTasks.canHaveTimedOut(
-            StartedTasks.forWorkflow("", response.getWorkflowTask()), callDuration)) {
-      validTasks.clearWorkflowTask();
-      expiredTasks.setWorkflowTask(response.getWorkflowTask());
-    }
-    for (PollActivityTaskQueueResponse activity : response.getActivityTasksList()) {
-      boolean isExpired =
-          StartedTasks.canHaveTimedOut(StartedTasks.forActivity("", activity), callDuration);
-      (isExpired ? expiredTasks : validTasks).addActivityTasks(activity);
-    }
-    releaseEagerTasks(key, expiredTasks.build());
-    return validTasks.build().toByteString();
-  }
-
-  private void releaseEagerTasks(WorkflowKey key, RespondWorkflowTaskCompletedResponse response) {
-    if (response.hasWorkflowTask()) {
-      matcher.releaseTask(
-          key.namespaceId(), StartedTasks.forWorkflow("", response.getWorkflowTask()));
-    }
-    for (PollActivityTaskQueueResponse activity : response.getActivityTasksList()) {
-      matcher.releaseTask(key.namespaceId(), StartedTasks.forActivity("", activity));
-    }
   }
 }

@@ -215,6 +215,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     @Override
     public void onCancel() {
       context.cancelCall();
+      // grpc-java reports a cancellation only if the trailers have not reached the socket.
+      context.discardResponse();
       onComplete();
     }
 

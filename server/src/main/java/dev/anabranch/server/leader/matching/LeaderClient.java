@@ -1,10 +1,12 @@
 package dev.anabranch.server.leader.matching;
 
-import com.google.protobuf.ByteString;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.MessageLite;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.PeerMethod;
@@ -17,12 +19,14 @@ import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskKind;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.micrometer.core.instrument.Counter;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,25 +34,27 @@ import org.slf4j.LoggerFactory;
 final class LeaderClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderClient.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final Backoff RETRY_BACKOFF =
+      new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
 
-  /** After the last attempt, the task's own timeout recovers it. */
-  private static final int MAX_ATTEMPT_COUNT = 20;
+  /** With this many repeated calls to one partition, requests to it carry no further claims. */
+  private static final int MAX_REPEATED_CALL_COUNT = 16;
 
   private final MatchingContext context;
   private final GroupRouter router;
   private final BacklogWaits backlogWaits;
-  private final String claimIdPrefix;
-  private final AtomicLong claimCount = new AtomicLong();
+  private final OpenClaims openClaims;
+  private final Multiset<Destination> repeatedCalls = ConcurrentHashMultiset.create();
   private final Counter releasedTasks;
   private final CacheEvictions evictions;
+
+  private record Destination(String namespaceId, GroupId group) {}
 
   LeaderClient(MatchingContext context, GroupRouter router, BacklogWaits backlogWaits) {
     this.context = context;
     this.router = router;
     this.backlogWaits = backlogWaits;
-    long processId = context.runtime().getRandom().nextLong();
-    this.claimIdPrefix = Long.toUnsignedString(processId, Character.MAX_RADIX) + "-";
+    this.openClaims = new OpenClaims(context);
     this.releasedTasks =
         context.runtime().getMeterRegistry().counter("anabranch.matching.released");
     this.evictions = new CacheEvictions(context, (claim, hint) -> startTask(claim, hint, () -> {}));
@@ -58,8 +64,31 @@ final class LeaderClient {
     return evictions;
   }
 
-  String createClaimId() {
-    return claimIdPrefix + Long.toString(claimCount.incrementAndGet(), Character.MAX_RADIX);
+  OpenClaims getOpenClaims() {
+    return openClaims;
+  }
+
+  String openClaim(QueueKey queue) {
+    String claimId = openClaims.createClaimId();
+    if (queue.isActivityQueue()) {
+      openClaims.openClaim(claimId);
+    }
+    return claimId;
+  }
+
+  /** Returns {@code task} for its delivery, or no task if a leader has revoked its claim. */
+  StartedTask closeClaim(String namespaceId, StartedTask task) {
+    if (task.getKind() != TaskKind.TASK_KIND_ACTIVITY
+        || openClaims.closeForDelivery(task.getClaimId())) {
+      return task;
+    }
+    releaseTask(namespaceId, task);
+    return StartedTasks.NONE;
+  }
+
+  boolean canClaimPolls(WorkflowKey workflow) {
+    return repeatedCalls.isEmpty()
+        || repeatedCalls.count(getDestination(workflow)) < MAX_REPEATED_CALL_COUNT;
   }
 
   /** Runs {@code obsolescenceListener} if the leader starts no task for {@code hint}. */
@@ -76,7 +105,12 @@ final class LeaderClient {
     WorkflowKey workflow =
         new WorkflowKey(poller.getQueue().getNamespaceId(), hint.getWorkflowId());
     Futures.handleOutcome(
-        callLeader(workflow, MatchingMethods.START_TASK, request),
+        router.callLeader(
+            getLocalSite(),
+            getDestination(workflow).group(),
+            MatchingMethods.START_TASK,
+            request,
+            CALL_TIMEOUT),
         (task, failure) -> {
           if (failure != null) {
             claim.recoverTask(hint.getWorkflowId());
@@ -95,8 +129,9 @@ final class LeaderClient {
     Poller poller = claim.getPoller();
     var request = FindTaskRequest.newBuilder().setPoller(poller).setWorkflowId(workflowId).build();
     WorkflowKey workflow = new WorkflowKey(poller.getQueue().getNamespaceId(), workflowId);
-    new RepeatedCall<>(workflow, MatchingMethods.FIND_TASK, request, claim::deliverTask)
-        .sendRequest();
+    Futures.handleOutcome(
+        callUntilAnswered(workflow, MatchingMethods.FIND_TASK, request),
+        (task, failure) -> claim.deliverTask(failure == null ? task : StartedTasks.NONE));
   }
 
   void releaseTask(String namespaceId, StartedTask task) {
@@ -104,63 +139,102 @@ final class LeaderClient {
       // The leader offers an unanswered query again by itself.
       return;
     }
-    ByteString token = task.getTaskToken();
+    String workflowId = TaskTokens.parseToken(task.getTaskToken()).getWorkflowId();
+    releaseTasks(
+        new WorkflowKey(namespaceId, workflowId), task.getClaimId(), List.of(task.getKind()));
+  }
+
+  void releaseTasks(WorkflowKey workflow, String claimId, List<TaskKind> kinds) {
+    boolean hasActivities = kinds.contains(TaskKind.TASK_KIND_ACTIVITY);
+    if (hasActivities) {
+      openClaims.markRevoked(claimId);
+    }
     var request =
         ReleaseTaskRequest.newBuilder()
-            .setTaskToken(token)
-            .setIsActivity(task.getKind() == TaskKind.TASK_KIND_ACTIVITY);
-    WorkflowKey workflow =
-        new WorkflowKey(namespaceId, TaskTokens.parseToken(token).getWorkflowId());
-    new RepeatedCall<>(
-            workflow,
-            MatchingMethods.RELEASE_TASK,
-            request.build(),
-            response -> releasedTasks.increment())
-        .sendRequest();
+            .setNamespaceId(workflow.namespaceId())
+            .setWorkflowId(workflow.workflowId())
+            .setClaimId(claimId)
+            .addAllKinds(kinds);
+    Futures.handleOutcome(
+        callUntilAnswered(workflow, MatchingMethods.RELEASE_TASK, request.build()),
+        (_, failure) -> {
+          if (hasActivities) {
+            openClaims.closeClaim(claimId);
+          }
+          if (failure == null) {
+            releasedTasks.increment();
+          }
+        });
   }
 
-  private static boolean isRetryable(Throwable failure) {
-    Code code = ApiException.fromFailure(failure).getCode();
-    return code == Code.UNAVAILABLE || code == Code.RESOURCE_EXHAUSTED;
-  }
-
-  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callUntilAnswered(
       WorkflowKey workflow, PeerMethod<Q, R> method, Q request) {
-    GroupId group = workflow.getGroupId(context.topology().getPartitionCount());
-    String site = context.topology().getLocalNode().site();
-    return router.callLeader(site, group, method, request, CALL_TIMEOUT);
+    RepeatedCall<Q, R> call = new RepeatedCall<>(getDestination(workflow), method, request);
+    call.sendRequest();
+    return call.result;
   }
 
-  /** An idempotent call that is repeated while it is refused or its outcome is unknown. */
+  private static boolean isRetryable(ApiException error) {
+    return error.getCode() == Code.UNAVAILABLE
+        || error.getCode() == Code.RESOURCE_EXHAUSTED
+        || error.hasDetail(NamespaceNotActiveFailure.class);
+  }
+
+  private Destination getDestination(WorkflowKey workflow) {
+    return new Destination(
+        workflow.namespaceId(), workflow.getGroupId(context.topology().getPartitionCount()));
+  }
+
+  private String getLocalSite() {
+    return context.topology().getLocalNode().site();
+  }
+
+  /**
+   * An idempotent call to the active site, repeated while it is refused or its outcome is unknown.
+   */
   private final class RepeatedCall<Q extends MessageLite, R extends MessageLite> {
-    private final WorkflowKey workflow;
+    private final Destination destination;
     private final PeerMethod<Q, R> method;
     private final Q request;
-    private final Consumer<R> responseHandler;
-    private int attemptCount;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private int failureCount;
 
-    RepeatedCall(
-        WorkflowKey workflow, PeerMethod<Q, R> method, Q request, Consumer<R> responseHandler) {
-      this.workflow = workflow;
+    RepeatedCall(Destination destination, PeerMethod<Q, R> method, Q request) {
+      this.destination = destination;
       this.method = method;
       this.request = request;
-      this.responseHandler = responseHandler;
     }
 
     void sendRequest() {
-      attemptCount++;
+      String site =
+          context.authority().getAuthority(destination.namespaceId())
+                  instanceof Authority.Standby standby
+              ? standby.activeSite()
+              : getLocalSite();
       Futures.handleOutcome(
-          callLeader(workflow, method, request),
+          router.callLeader(site, destination.group(), method, request, CALL_TIMEOUT),
           (response, failure) -> {
             if (failure == null) {
-              responseHandler.accept(response);
-            } else if (isRetryable(failure) && attemptCount < MAX_ATTEMPT_COUNT) {
-              EventLoop loop = context.runtime().getDataLoops().getFirst();
-              loop.schedule(RETRY_DELAY, this::sendRequest);
+              result.complete(response);
             } else {
-              LOGGER.debug("{} failed for workflow {}", method.name(), workflow, failure);
+              handleFailure(ApiException.fromFailure(failure));
             }
           });
+    }
+
+    private void handleFailure(ApiException error) {
+      NamespaceRecord namespace = context.directory().findById(destination.namespaceId());
+      if (!isRetryable(error) || namespace == null || namespace.getDeleted()) {
+        LOGGER.debug("{} failed for {}", method.name(), destination, error);
+        result.completeExceptionally(error);
+        return;
+      }
+      if (++failureCount == 1) {
+        repeatedCalls.add(destination);
+        Futures.handleOutcome(result, (_, _) -> repeatedCalls.remove(destination));
+      }
+      EventLoop loop = context.runtime().getDataLoops().getFirst();
+      loop.schedule(RETRY_BACKOFF.getDelay(failureCount), this::sendRequest);
     }
   }
 }

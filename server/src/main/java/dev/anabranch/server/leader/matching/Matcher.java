@@ -15,8 +15,10 @@ import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskAnnouncement;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +39,6 @@ public final class Matcher {
   private final BacklogWaits backlogWaits;
   private final RateLimitNotices rateLimitNotices;
   private final QueueStatistics statistics;
-  private final NamespaceDirectory directory;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final AtomicInteger pollCount = new AtomicInteger();
   private final AtomicInteger offeredTaskCount = new AtomicInteger();
@@ -49,7 +50,6 @@ public final class Matcher {
       GroupRouter router,
       NamespaceAuthority authority,
       NamespaceDirectory directory) {
-    this.directory = directory;
     RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
     context =
         new MatchingContext(
@@ -57,6 +57,7 @@ public final class Matcher {
             topology,
             transport,
             authority,
+            directory,
             selector,
             new OverdueQueues(runtime.getClock()));
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
@@ -121,15 +122,24 @@ public final class Matcher {
     context.selector().offerTasks(key, List.of(hint), 0);
   }
 
-  /** Gives a started task back to its workflow, because no worker will receive it. */
-  public void releaseTask(String namespaceId, StartedTask task) {
-    leaderClient.releaseTask(namespaceId, task);
+  /** Returns false while too many earlier claims wait for the leader of {@code workflow}. */
+  public boolean canClaimPolls(WorkflowKey workflow) {
+    return leaderClient.canClaimPolls(workflow);
   }
 
-  /** Returns a call of {@link #releaseTask} that does not retain the payloads of {@code task}. */
+  public OpenClaims getOpenClaims() {
+    return leaderClient.getOpenClaims();
+  }
+
+  /** Gives the claim's tasks of {@code kinds} back, because no worker will receive them. */
+  public void releaseTasks(WorkflowKey workflow, String claimId, List<TaskKind> kinds) {
+    leaderClient.releaseTasks(workflow, claimId, kinds);
+  }
+
+  /** Returns a call of {@link #releaseTasks} that does not retain the payloads of {@code task}. */
   public Runnable prepareRelease(String namespaceId, StartedTask task) {
     StartedTask reference = task.toBuilder().clearResponse().build();
-    return () -> releaseTask(namespaceId, reference);
+    return () -> leaderClient.releaseTask(namespaceId, reference);
   }
 
   public CacheEvictions getEvictions() {
@@ -138,7 +148,7 @@ public final class Matcher {
 
   /** Returns an ID, unique in the deployment, under which tasks can be started. */
   public String createClaimId() {
-    return leaderClient.createClaimId();
+    return getOpenClaims().createClaimId();
   }
 
   /** Ends the idle polls of one worker on one queue, without a task. */
@@ -215,7 +225,8 @@ public final class Matcher {
   private CompletableFuture<QueueDescription> describeLocally(QueueId queueId) {
     QueueDescription.Builder description = QueueDescription.newBuilder();
     QueueKey key = QueueKey.fromProto(queueId);
-    statistics.describeQueue(key, directory.getTaskRouting(key.namespaceId()), description);
+    statistics.describeQueue(
+        key, context.directory().getTaskRouting(key.namespaceId()), description);
     PollQueue queue = queues.get(key);
     if (queue != null) {
       queue.describeQueue(description);

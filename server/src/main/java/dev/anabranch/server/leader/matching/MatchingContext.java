@@ -9,6 +9,7 @@ import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.namespace.NamespaceAuthority;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 
 /** The node's services that the per-queue objects share. */
 record MatchingContext(
@@ -16,6 +17,7 @@ record MatchingContext(
     Topology topology,
     Transport transport,
     NamespaceAuthority authority,
+    NamespaceDirectory directory,
     RendezvousSelector selector,
     OverdueQueues overdueQueues) {
   /**

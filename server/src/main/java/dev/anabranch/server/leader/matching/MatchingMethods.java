@@ -1,8 +1,10 @@
 package dev.anabranch.server.leader.matching;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.StringValue;
 import dev.anabranch.cluster.transport.PeerMessageType;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
@@ -46,6 +48,9 @@ public final class MatchingMethods {
       createMethod("announce", TaskAnnouncement.parser(), AnnounceTasksResponse.parser());
   static final PeerMethod<QueueId, QueueDescription> DESCRIBE_QUEUE =
       createMethod("describe", QueueId.parser(), QueueDescription.parser());
+
+  static final PeerMethod<StringValue, BoolValue> REVOKE_CLAIM =
+      createMethod("revoke", StringValue.parser(), BoolValue.parser());
 
   /** The timeout of the calls that a node answers from memory. */
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);

@@ -56,11 +56,12 @@ public final class PollClaim {
   /** Reports that no task was started. */
   public void releasePoll() {
     queue.releaseClaim(this);
+    queue.getLeaderClient().getOpenClaims().closeClaim(poller.getClaimId());
   }
 
   /** Reports an unknown outcome. Any task that was started in {@code workflowId} is delivered. */
   public void recoverTask(String workflowId) {
-    releasePoll();
+    queue.releaseClaim(this);
     queue.getLeaderClient().findTask(this, workflowId);
   }
 

@@ -238,7 +238,7 @@ final class PollQueue {
             ? endPollOfSameWorker(claim, other -> other.hasStartedBy(claim.getClaimNanos()))
             : null;
     if (poll != null) {
-      poll.getResult().complete(task);
+      poll.getResult().complete(leaderClient.closeClaim(key.namespaceId(), task));
       return;
     }
     PollClaim laterClaim;
@@ -312,7 +312,7 @@ final class PollQueue {
   }
 
   private PollClaim claimPoll(Poll poll) {
-    return claimPoll(poll, leaderClient.createClaimId(), context.getNowNanos());
+    return claimPoll(poll, leaderClient.openClaim(key), context.getNowNanos());
   }
 
   private PollClaim claimPoll(Poll poll, String claimId, long firstClaimNanos) {

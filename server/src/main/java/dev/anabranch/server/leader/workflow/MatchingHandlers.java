@@ -4,10 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
 import com.google.rpc.Code;
-import dev.anabranch.engine.activity.ActivityTaskHandler;
-import dev.anabranch.engine.state.Errors;
-import dev.anabranch.engine.state.TaskTokens;
-import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.FindTaskRequest;
 import dev.anabranch.protocol.matching.Poller;
@@ -15,15 +11,12 @@ import dev.anabranch.protocol.matching.ReleaseTaskRequest;
 import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
-import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.store.WorkflowKey;
-import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -78,6 +71,7 @@ final class MatchingHandlers {
     String claimId = request.getPoller().getClaimId();
     WorkflowKey key = new WorkflowKey(queue.namespaceId(), request.getWorkflowId());
     Partition partition = leader.partition();
+    leader.taskStarter().getClaims().closeClaim(claimId);
     if (queue.isActivityQueue()) {
       return findActivity(leader, key, claimId);
     }
@@ -89,21 +83,11 @@ final class MatchingHandlers {
   }
 
   static CompletableFuture<Empty> releaseTask(WorkflowLeader leader, ReleaseTaskRequest request) {
-    TaskToken token = TaskTokens.parseToken(request.getTaskToken());
-    WorkflowKey key = new WorkflowKey(token.getNamespaceId(), token.getWorkflowId());
+    WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
     return leader
-        .partition()
-        .updateWorkflow(
-            key,
-            update -> {
-              if (request.getIsActivity()) {
-                ActivityTaskHandler.releaseAttempt(update.getDecision(), token);
-              } else {
-                WorkflowTaskHandler.handleFailure(
-                    update.getDecision(), token, createUndeliveredFailure());
-              }
-              return Empty.getDefaultInstance();
-            });
+        .taskStarter()
+        .getClaims()
+        .releaseTasks(key, request.getClaimId(), request.getKindsList());
   }
 
   /** Returns whether {@code error} concerns the workflow itself, as a quarantine does. */
@@ -118,13 +102,5 @@ final class MatchingHandlers {
     return leader
         .partition()
         .updateWorkflowAndAwait(key, update -> leader.taskStarter().findActivity(update, claimId));
-  }
-
-  private static RespondWorkflowTaskFailedRequest createUndeliveredFailure() {
-    String message = "The poll ended before the workflow task could be delivered.";
-    return RespondWorkflowTaskFailedRequest.newBuilder()
-        .setCause(WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_STICKY_TASK_QUEUE)
-        .setFailure(Errors.createServerFailure(message, /* nonRetryable= */ false))
-        .build();
   }
 }

@@ -56,6 +56,7 @@ final class TaskStarter {
   private final WorkerCachePolicy cachePolicy;
   private final MultiSiteDispatcher multiSiteDispatcher;
   private final DispatchBarrier barrier;
+  private final ClaimSettlement claims;
   private final AncestorGate ancestorGate;
   private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
@@ -72,12 +73,17 @@ final class TaskStarter {
     this.queries = queries;
     this.cachePolicy = cachePolicy;
     this.barrier = barrier;
+    this.claims = new ClaimSettlement(partition, matcher.getOpenClaims());
     this.ancestorGate = ancestorGate;
     this.multiSiteDispatcher = multiSiteDispatcher;
   }
 
   AncestorGate getAncestorGate() {
     return ancestorGate;
+  }
+
+  ClaimSettlement getClaims() {
+    return claims;
   }
 
   WorkerCachePolicy getCachePolicy() {
@@ -267,6 +273,8 @@ final class TaskStarter {
   CompletableFuture<StartedTask> findActivity(WorkflowTransaction update, String claimId) {
     List<PollActivityTaskQueueResponse> activities = findActivities(update.getDecision(), claimId);
     if (activities.isEmpty()) {
+      // No worker may get an attempt of an earlier failover version (R4).
+      ActivityTaskHandler.releaseAttempts(update.getDecision(), claimId);
       return completedFuture(StartedTasks.NONE);
     }
     PollActivityTaskQueueResponse activity = activities.getFirst();
@@ -325,6 +333,9 @@ final class TaskStarter {
 
   private CompletableFuture<StartedTask> startTask(
       WorkflowTransaction update, DispatchableTask task, Poller poller) {
+    if (claims.isClosed(poller.getClaimId())) {
+      return completedFuture(StartedTasks.NONE);
+    }
     if (!selectVersion(update, task).equals(poller.getVersionId())) {
       return refusePoller(update, task);
     }

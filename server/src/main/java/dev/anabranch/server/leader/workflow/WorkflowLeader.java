@@ -48,6 +48,7 @@ record WorkflowLeader(
             new AncestorGate(partition, backlog, ancestors),
             dispatcher);
     partition.addStateListener(backlog);
+    partition.setDeadlineHandler(taskStarter.getClaims()::fireDeadlines);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
     RefusalTable refusals = new RefusalTable(partition.getSession());
     return new WorkflowLeader(

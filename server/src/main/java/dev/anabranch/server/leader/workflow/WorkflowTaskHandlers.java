@@ -86,6 +86,7 @@ final class WorkflowTaskHandlers {
       WorkflowTransaction update,
       TaskToken token,
       RespondWorkflowTaskCompletedRequest request) {
+    call.getTaskStarter().getClaims().requireOpen(call.getCallId());
     if (call.getTaskStarter()
         .getCachePolicy()
         .canHaveFetchedOtherBranch(token, update.getDecision())) {

@@ -1,0 +1,109 @@
+package dev.anabranch.server.api.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.ThreadedRuntime;
+import dev.anabranch.server.api.frontend.ApiDispatcher;
+import dev.anabranch.server.api.frontend.ManualClock;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.Metadata;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A task is released if, and only if, its response cannot have reached the worker. */
+class DiscardedResponseTest {
+  /** Above the client's flow control window. */
+  private static final int RESPONSE_BYTES = 3 << 20;
+
+  private static final PollActivityTaskQueueRequest REQUEST =
+      PollActivityTaskQueueRequest.getDefaultInstance();
+
+  private final CompletableFuture<Boolean> discard = new CompletableFuture<>();
+  private GrpcListener listener;
+  private ManagedChannel channel;
+
+  @AutoClose
+  private final ThreadedRuntime runtime =
+      ThreadedRuntime.start(
+          ThreadedRuntime.Settings.forDataLoops(1), new SimpleMeterRegistry(), (_, _) -> {});
+
+  @BeforeEach
+  void startListener() throws IOException {
+    ApiDispatcher dispatcher = new ApiDispatcher(new SimpleMeterRegistry());
+    dispatcher.register(
+        WorkflowServiceGrpc.getPollActivityTaskQueueMethod(),
+        (_, context) -> {
+          context.setDiscardHandler(() -> discard.complete(true));
+          return CompletableFuture.completedFuture(
+              PollActivityTaskQueueResponse.newBuilder()
+                  .setTaskToken(ByteString.copyFrom(new byte[RESPONSE_BYTES]))
+                  .build());
+        });
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    listener =
+        GrpcListener.start(
+            address,
+            runtime.startSocketLoops("grpc", 1),
+            null,
+            dispatcher,
+            new ManualClock(),
+            List.of());
+    channel =
+        ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
+            .usePlaintext()
+            .build();
+  }
+
+  @AfterEach
+  void stopListener() {
+    channel.shutdownNow();
+    listener.close();
+  }
+
+  @Test
+  void responseIsDiscardedIfItsCallIsCancelledBeforeTheTrailers() {
+    var call =
+        channel.newCall(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), CallOptions.DEFAULT);
+    var responseHeaders = new CompletableFuture<Metadata>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onHeaders(Metadata headers) {
+            responseHeaders.complete(headers);
+          }
+        },
+        new Metadata());
+    call.sendMessage(REQUEST);
+    call.halfClose();
+    assertThat(responseHeaders).succeedsWithin(Duration.ofSeconds(30));
+
+    call.cancel("The deadline has passed.", null);
+
+    assertThat(discard).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void receivedResponseIsNotDiscardedWhenItsConnectionCloses() {
+    WorkflowServiceGrpc.newBlockingStub(channel).pollActivityTaskQueue(REQUEST);
+
+    stopListener();
+
+    assertThat(discard).isNotDone();
+  }
+}
