@@ -11,6 +11,8 @@ package dev.anabranch.server.api.frontend;
  */
 public record CallHeaders(
     String clientName, boolean allowsRedirection, String authorization, boolean followsNextRunId) {
+  public static final int MAX_AUTHORIZATION_LENGTH = 16 << 10;
+
   /** The headers of a call from the Java SDK without credentials. */
   public static final CallHeaders JAVA_SDK = new CallHeaders("temporal-java", true, "", false);
 

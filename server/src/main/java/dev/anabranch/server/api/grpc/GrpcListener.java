@@ -11,8 +11,8 @@ import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.SystemSockets;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
+import dev.anabranch.server.api.frontend.CallHeaders;
 import dev.anabranch.server.api.frontend.ClientListener;
-import dev.anabranch.server.api.security.Authenticator;
 import io.grpc.DecompressorRegistry;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
@@ -186,7 +186,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
         .addTransportFilter(ConnectionMemory.createTransportFilter(receivingBudget))
         .addStreamTracerFactory(RequestMeter.FACTORY)
         .maxInboundMessageSize(MAX_FRAME_BYTES)
-        .maxInboundMetadataSize(Authenticator.MAX_HEADER_LENGTH + MAX_OTHER_HEADER_BYTES)
+        .maxInboundMetadataSize(CallHeaders.MAX_AUTHORIZATION_LENGTH + MAX_OTHER_HEADER_BYTES)
         .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
         // SDKs ping as often as every 10 s, also with no call open.
         .permitKeepAliveTime(5, SECONDS)

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.api.frontend.CallHeaders;
 import dev.anabranch.server.config.SecurityConfig;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps an {@code Authorization} header to a {@link Principal}. Thread-safe. */
 public final class Authenticator {
-  public static final int MAX_HEADER_LENGTH = 16 << 10;
   private static final int MAX_CACHED_CREDENTIALS = 10_000;
 
   /** Bounds how long a token outlives the removal of its signing key. */
@@ -117,10 +117,10 @@ public final class Authenticator {
 
   /** Browsers send the secret as the password of basic authentication, with any user name. */
   private static String extractSecret(String authorization) {
-    if (authorization.length() > MAX_HEADER_LENGTH) {
+    if (authorization.length() > CallHeaders.MAX_AUTHORIZATION_LENGTH) {
       throw createRefusal(
           "the Authorization header has %d characters, and the limit is %d"
-              .formatted(authorization.length(), MAX_HEADER_LENGTH));
+              .formatted(authorization.length(), CallHeaders.MAX_AUTHORIZATION_LENGTH));
     }
     List<String> parts = Splitter.on(' ').omitEmptyStrings().splitToList(authorization);
     if (parts.size() == 2) {
