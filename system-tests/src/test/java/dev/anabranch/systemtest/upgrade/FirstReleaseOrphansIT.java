@@ -7,7 +7,6 @@ import dev.anabranch.testkit.client.SiteClient;
 import dev.anabranch.testkit.cluster.Polling;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -60,13 +59,6 @@ class FirstReleaseOrphansIT extends ReleaseFixture {
   }
 
   private static boolean receivesActivity(SiteClient client, String queueName) {
-    var poll = PollActivityTaskQueueRequest.newBuilder().setNamespace(client.getNamespace());
-    poll.getTaskQueueBuilder().setName(queueName);
-    return !client
-        .getWorkflowService()
-        .withDeadlineAfter(Duration.ofSeconds(4))
-        .pollActivityTaskQueue(poll.build())
-        .getActivityId()
-        .isEmpty();
+    return new FixtureWorkflow(client, queueName).receivesActivity(Duration.ofSeconds(4));
   }
 }

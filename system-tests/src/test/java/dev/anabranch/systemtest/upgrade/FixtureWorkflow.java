@@ -25,6 +25,7 @@ import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.update.v1.Acceptance;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
@@ -114,6 +115,19 @@ record FixtureWorkflow(SiteClient client, String workflowId) {
     return client.getWorkflowService().pollActivityTaskQueue(request.build());
   }
 
+  boolean receivesActivity(java.time.Duration timeout) {
+    var request =
+        PollActivityTaskQueueRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setTaskQueue(getTaskQueue());
+    return !client
+        .getWorkflowService()
+        .withDeadlineAfter(timeout)
+        .pollActivityTaskQueue(request.build())
+        .getActivityId()
+        .isEmpty();
+  }
+
   void completeActivity(ByteString taskToken) {
     var request =
         RespondActivityTaskCompletedRequest.newBuilder()
@@ -148,6 +162,14 @@ record FixtureWorkflow(SiteClient client, String workflowId) {
             .setNamespace(client.getNamespace())
             .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId));
     client.getWorkflowService().terminateWorkflowExecution(request.build());
+  }
+
+  void deleteWorkflow() {
+    var request =
+        DeleteWorkflowExecutionRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId));
+    client.getWorkflowService().deleteWorkflowExecution(request.build());
   }
 
   void cancelWorkflow(String reason) {

@@ -1,5 +1,8 @@
 package dev.anabranch.systemtest.upgrade;
 
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.util.Durations;
@@ -33,7 +36,8 @@ import java.util.stream.Stream;
  *
  * <p>Arguments: the release's directory, an empty working directory, and the ZIP file to create.
  * With a fourth, {@code unreconciled}, it writes the fixture of {@link UnreconciledReleaseIT}
- * instead, and with {@code orphans} that of {@link FirstReleaseOrphansIT}.
+ * instead, with {@code orphans} that of {@link FirstReleaseOrphansIT}, and with {@code
+ * scheduled-orphans} that of {@link FirstReleaseScheduledOrphansIT}.
  */
 final class FixtureWriter {
   static final String NAMESPACE = "fixture";
@@ -72,6 +76,7 @@ final class FixtureWriter {
       switch (variant) {
         case "unreconciled" -> writer.writeUnreconciledFixture(release, workDirectory);
         case "orphans" -> writer.writeOrphanFixture();
+        case "scheduled-orphans" -> writer.writeScheduledOrphanFixture();
         default -> writer.writeFixture(release, workDirectory);
       }
       writer.killAndCopySites();
@@ -203,31 +208,61 @@ final class FixtureWriter {
     reports.waitUntilReconciled();
   }
 
+  /** East's branches of the schedules lack the starts that west has made since the hold. */
+  private void writeScheduledOrphanFixture() throws IOException {
+    List<String> scheduleIds =
+        List.of("triggered", "backfilled", "continued", "replicated", "retried");
+    scheduleIds.forEach(id -> getSchedule("west", id).createIdleSchedule(id));
+    Instant dueTime = Instant.now().plusSeconds(15);
+    getSchedule("west", "overlapping")
+        .createSchedule(
+            "overlapping", dueTime, Duration.ofSeconds(10), SCHEDULE_OVERLAP_POLICY_ALLOW_ALL);
+    getSchedule("west", "replicated").triggerAction();
+    getWorkflow("west", "replicated").continueAsNew();
+    List<String> parentIds = List.of("unforked", "forked");
+    parentIds.forEach(parentId -> getWorkflow("west", parentId).startWorkflow());
+    startAbandonedChild("unforked");
+    reports.waitUntilReplicated();
+    cluster.holdReplication("west");
+
+    startAbandonedChild("forked");
+    getSchedule("west", "recreated").createIdleSchedule("losing");
+    getSchedule("west", "replicated").pauseSchedule("losing");
+    getSchedule("west", "backfilled").backfillAction();
+    List.of("triggered", "continued", "retried", "recreated")
+        .forEach(id -> getSchedule("west", id).triggerAction());
+    getWorkflow("west", "continued").continueAsNew();
+    Uninterruptibles.sleepUninterruptibly(Duration.between(Instant.now(), dueTime.plusSeconds(15)));
+    List.of("triggered", "backfilled", "continued", "replicated", "overlapping", "recreated")
+        .forEach(id -> getWorkflow("west", id).scheduleActivity());
+    failOverByForce("east");
+
+    getSchedule("east", "recreated").createIdleSchedule("winning");
+    getSchedule("east", "retried").triggerAction();
+    getWorkflow("east", "retried").scheduleActivity();
+    scheduleIds.forEach(id -> getSchedule("east", id).pauseSchedule("winning"));
+    parentIds.forEach(parentId -> getWorkflow("east", parentId).sendSignal("winning"));
+    cluster.heal();
+    reports.waitUntilReconciled();
+    parentIds.forEach(parentId -> getWorkflow("east", parentId).deleteWorkflow());
+    // No call shows the purge of a deleted run.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(45));
+  }
+
+  private void startAbandonedChild(String parentId) {
+    getWorkflow("west", parentId)
+        .startChild(parentId + "-child", ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON);
+    getWorkflow("west", parentId + "-child").scheduleActivity();
+  }
+
   private void createSingleActionSchedule(
       String scheduleId, Instant dueTime, Duration catchUpWindow) {
-    var request =
-        CreateScheduleRequest.newBuilder()
-            .setNamespace(NAMESPACE)
-            .setScheduleId(scheduleId)
-            .setRequestId(scheduleId);
-    var schedule = request.getScheduleBuilder();
-    schedule
-        .getSpecBuilder()
-        .addIntervalBuilder()
-        .setInterval(FixtureWorkflow.LONG_DURATION)
-        .setPhase(
-            Durations.fromSeconds(
-                dueTime.getEpochSecond() % FixtureWorkflow.LONG_DURATION.getSeconds()));
-    schedule
-        .getPoliciesBuilder()
-        .setCatchupWindow(Durations.fromSeconds(catchUpWindow.toSeconds()));
-    schedule
-        .getActionBuilder()
-        .getStartWorkflowBuilder()
-        .setWorkflowId(scheduleId)
-        .setWorkflowType(WorkflowType.newBuilder().setName("Scheduled"))
-        .setTaskQueue(TaskQueue.newBuilder().setName(scheduleId));
-    getClient("west").getWorkflowService().createSchedule(request.build());
+    getSchedule("west", scheduleId)
+        .createSchedule(scheduleId, dueTime, catchUpWindow, SCHEDULE_OVERLAP_POLICY_SKIP);
+  }
+
+  private FixtureSchedule getSchedule(String site, String scheduleId) {
+    return new FixtureSchedule(getClient(site), scheduleId);
   }
 
   private FixtureWorkflow getWorkflow(String site, String workflowId) {

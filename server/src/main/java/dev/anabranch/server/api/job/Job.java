@@ -34,16 +34,6 @@ public record Job(JobDefinition definition, JobProgress progress) {
     }
   }
 
-  /** Returns the progress in {@code memo}, which can lack the definition, or an empty progress. */
-  public static JobProgress parseProgress(Memo memo) {
-    try {
-      return JobProgress.parseFrom(
-          memo.getFieldsOrDefault(PROGRESS_FIELD, Payload.getDefaultInstance()).getData());
-    } catch (InvalidProtocolBufferException malformed) {
-      return JobProgress.getDefaultInstance();
-    }
-  }
-
   /** Returns the job of {@code run}, or null if the run is closed or is not a job. */
   public static @Nullable Job findInOpenRun(RunState run) {
     return Runs.isOpen(run) ? findInRun(run) : null;

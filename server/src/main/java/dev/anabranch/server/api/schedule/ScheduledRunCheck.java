@@ -1,10 +1,7 @@
 package dev.anabranch.server.api.schedule;
 
-import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
-
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.job.ScheduleProgress;
@@ -19,13 +16,10 @@ import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Derives the mode of a workflow that a schedule started under format version 1. That version
  * records a start only in the schedule's progress, so this reads the progress of each branch.
- *
- * <p>The workflow of a trigger or a backfill always runs, because no other branch repeats it.
  */
 public final class ScheduledRunCheck {
   private final WorkflowRows rows;
@@ -50,13 +44,13 @@ public final class ScheduledRunCheck {
   }
 
   private ChildMode compareBranches() {
+    Branch winner = snapshot.getBranch();
     for (Branch loser : snapshot.tree().getLosingBranches()) {
-      TransitionId forkId = snapshot.getBranch().findForkPoint(loser);
-      Optional<ScheduledAction> action = findStart(loser.getRangesAfter(forkId));
+      TransitionId forkId = winner.findForkPoint(loser);
+      Optional<ScheduledAction> action =
+          isPurged(forkId) ? Optional.empty() : findStart(loser, forkId);
       if (action.isPresent()) {
-        boolean allowsOverlap =
-            action.get().getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
-        return allowsOverlap || canWinnerHaveStart(forkId)
+        return findStart(winner, forkId).isPresent()
             ? ChildMode.CHILD_MODE_RUNNING
             : getOrphanMode(action.get());
       }
@@ -71,41 +65,59 @@ public final class ScheduledRunCheck {
   }
 
   private boolean canStartAgain(ScheduledAction action) {
+    if (!schedule.getStartRequestId(action).equals(requestId)) {
+      // The winning branch has created another schedule with this ID.
+      return false;
+    }
     ScheduleProgress.Builder progress = schedule.getProgress();
-    long nextTimeMillis = schedule.getTimes().getNextTime(progress.getProcessedThroughMillis());
-    return (schedule.isEnabled() && nextTimeMillis <= action.getNominalTimeMillis())
-        || progress.getBufferedActionsList().stream()
-            .anyMatch(each -> schedule.getStartRequestId(each).equals(requestId));
-  }
-
-  private boolean canWinnerHaveStart(TransitionId forkId) {
-    var head = rows.findHead();
-    if (head == null || TransitionIds.isAfter(head.getPurgeBoundaryId(), forkId)) {
+    if (progress.getBufferedActionsList().stream()
+        .anyMatch(each -> schedule.getStartRequestId(each).equals(requestId))) {
       return true;
     }
-    Branch winner = snapshot.getBranch();
-    WorkflowState checkpoint = rows.readLatestCheckpoint(winner.truncateAfter(forkId));
-    return streamStarts(checkpoint.getRun().getMemo()).findAny().isPresent()
-        || findStart(winner.getRangesAfter(checkpoint.getTipId())).isPresent();
+    long nominalMillis = action.getNominalTimeMillis();
+    if (action.getManualRequestId().isEmpty()) {
+      return schedule.isEnabled()
+          && schedule.getTimes().getNextTime(progress.getProcessedThroughMillis()) <= nominalMillis;
+    }
+    return progress.getBackfillsList().stream()
+        .anyMatch(
+            backfill ->
+                backfill.getRequestId().equals(action.getManualRequestId())
+                    && backfill.getAfterMillis() < nominalMillis
+                    && nominalMillis <= backfill.getEndMillis());
   }
 
-  private Optional<ScheduledAction> findStart(List<TransitionRange> ranges) {
-    List<ScheduledAction> starts = new ArrayList<>();
+  /** The purged history of the winning branch can have had the start. */
+  private boolean isPurged(TransitionId forkId) {
+    var head = rows.findHead();
+    return head == null || TransitionIds.isAfter(head.getPurgeBoundaryId(), forkId);
+  }
+
+  /** Reads {@code branch} from its last checkpoint before {@code forkId}. */
+  private Optional<ScheduledAction> findStart(Branch branch, TransitionId forkId) {
+    WorkflowState checkpoint = rows.readLatestCheckpoint(branch.truncateAfter(forkId));
+    Memo.Builder memo = checkpoint.getRun().getMemo().toBuilder();
+    List<ScheduledAction> starts = new ArrayList<>(listStarts(memo.build()));
     rows.scanTransitions(
-        ranges,
+        branch.getRangesAfter(checkpoint.getTipId()),
         transition -> {
-          transition.getRecordsList().stream()
-              .flatMap(record -> streamStarts(getMemo(record.getEvent())))
-              .forEach(starts::add);
+          transition.getRecordsList().forEach(record -> memo.mergeFrom(getMemo(record.getEvent())));
+          starts.addAll(listStarts(memo.build()));
           return starts.isEmpty();
         });
     return starts.stream().findFirst();
   }
 
-  private Stream<ScheduledAction> streamStarts(Memo memo) {
-    return Job.parseProgress(memo).getSchedule().getStartingActionsList().stream()
-        .filter(action -> action.getManualRequestId().isEmpty())
-        .filter(action -> schedule.getStartRequestId(action).equals(requestId));
+  /** Request IDs derive from the creation of the schedule, which can differ between branches. */
+  private List<ScheduledAction> listStarts(Memo memo) {
+    Job job = Job.findInMemo(memo);
+    if (job == null) {
+      return List.of();
+    }
+    ScheduleEditor stored = new ScheduleEditor(job);
+    return stored.getProgress().getStartingActionsList().stream()
+        .filter(action -> stored.getStartRequestId(action).equals(requestId))
+        .toList();
   }
 
   private static Memo getMemo(HistoryEvent event) {

@@ -72,7 +72,7 @@ public final class AncestorCheck {
                             .setMode(ChildMode.CHILD_MODE_RUNNING)
                             .setHasUnknownAncestor(!request.getParentRunId().isEmpty())
                             .build())
-                    : client.checkAncestors(key.namespaceId(), parent))
+                    : client.checkAncestors(partition, key, parent))
         .thenComposeAsync(
             response ->
                 response.getMode() == ChildMode.CHILD_MODE_RUNNING

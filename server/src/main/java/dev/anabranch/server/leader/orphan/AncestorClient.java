@@ -41,7 +41,7 @@ public record AncestorClient(Topology topology, GroupRouter router, NamespaceDir
 
   /** Returns whether {@code run} can be an orphan for which no command has been stored. */
   public boolean mayLackCommand(String namespaceId, RunState run) {
-    return hasDerivedMode(run) && mayBeOrphan(namespaceId, run);
+    return hasDerivedMode(run) && precedesLossyFailover(namespaceId, run);
   }
 
   /**
@@ -50,7 +50,7 @@ public record AncestorClient(Topology topology, GroupRouter router, NamespaceDir
    */
   public CompletableFuture<ChildMode> enforceMode(
       Partition partition, WorkflowKey key, RunState run) {
-    return checkAncestors(key.namespaceId(), run)
+    return checkAncestors(partition, key, run)
         .whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop())
         .thenCompose(response -> applyMode(partition, key, run, response.getMode()));
   }
@@ -58,7 +58,7 @@ public record AncestorClient(Topology topology, GroupRouter router, NamespaceDir
   /** Like {@link #enforceMode}, but also finds a termination above an unknown ancestor. */
   public CompletableFuture<Boolean> mayAwaitTermination(
       Partition partition, WorkflowKey key, RunState run) {
-    return checkAncestors(key.namespaceId(), run)
+    return checkAncestors(partition, key, run)
         .whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop())
         .thenCompose(
             response -> {
@@ -89,7 +89,14 @@ public record AncestorClient(Topology topology, GroupRouter router, NamespaceDir
         : completedFuture(mode);
   }
 
-  CompletableFuture<CheckAncestorsResponse> checkAncestors(String namespaceId, RunState run) {
+  /** Call it on the loop of {@code partition}, which stores the run. */
+  CompletableFuture<CheckAncestorsResponse> checkAncestors(
+      Partition partition, WorkflowKey key, RunState run) {
+    return ScheduledChains.restoreSearchAttributes(partition, key, run)
+        .thenCompose(restored -> callAncestor(key.namespaceId(), restored));
+  }
+
+  private CompletableFuture<CheckAncestorsResponse> callAncestor(String namespaceId, RunState run) {
     if (!mayBeOrphan(namespaceId, run)) {
       return completedFuture(
           CheckAncestorsResponse.newBuilder()
@@ -141,7 +148,7 @@ public record AncestorClient(Topology topology, GroupRouter router, NamespaceDir
     }
     return run.getStart().hasParentWorkflowExecution()
         ? origin.getParentMessageId().equals(origin.getLineage().getOriginRunId())
-        : origin.getBaseRunId().isEmpty() && ChainOrigins.namesSchedule(run.getSearchAttributes());
+        : ScheduledChains.mayBeFromFirstFormat(run);
   }
 
   private static String getScheduleWorkflowId(RunState run) {
