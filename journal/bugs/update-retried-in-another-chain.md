@@ -20,6 +20,12 @@ They lack that entry, so after the upgrade a repeated update was listed as dropp
 `LegacyUpdates` derives the entries at the read, from each chain's own row and its transition, or from the digest of 0.3.0 after a purge. That restores the seeks per chain, for reports and refusals only.
 A backfill would read every input row of the store, and leave the answer wrong until it had finished. A purged acceptance of 0.2.0 has neither arguments nor digest, so its lost update stays listed.
 
+## A reset inside the chain
+
+Seed 2100603: a reset reapplied a completed update, the new run was terminated before it accepted it, and the retry got `NOT_FOUND`. A reset that excludes updates had the same effect.
+Every `NOT_FOUND` now looks for an equal acceptance in the request's chain, on abandoned runs too (`UpdateAfterResetTest`).
+Seed 2101472 was the invariant's error: a reset of an earlier chain's run replaces the chain, as a start does.
+
 ## Why the rest has no fix
 
 Compare two clients. One sends an update, loses the response, and retries after someone has replaced the workflow. The other gets the response, restarts the workflow and

@@ -8,6 +8,7 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.entry.InputLookup;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the acceptances of one update ID, name and arguments in all chains of a workflow ID.
@@ -27,11 +29,19 @@ import java.util.function.Predicate;
 public final class EqualUpdates {
   private EqualUpdates() {}
 
-  /** Returns the winning branch's last acceptance of an update that equals {@code request}. */
-  public static Optional<TransitionId> findLastAcceptance(WorkflowRows rows, Request request) {
+  /**
+   * Returns the winning branch's last acceptance of an update that equals {@code request}, in the
+   * chain of {@code run}, or in any chain if that is null. A reset does not hide an acceptance.
+   */
+  public static Optional<TransitionId> findLastAcceptance(
+      WorkflowRows rows, Request request, @Nullable RunState run) {
+    InputReceipt chain =
+        run == null ? InputReceipt.getDefaultInstance() : InputIds.createChainReceipt("", run);
     Branch winner = rows.readTree().getWinningBranch();
     List<InputOccurrence> acceptances =
-        readAcceptances(rows, winner, request, InputReceipt.getDefaultInstance());
+        readAcceptances(rows, winner, request, chain).stream()
+            .filter(row -> run == null || isSameChain(chain, row.getUpdateReceipt()))
+            .toList();
     return Optional.ofNullable(InputLookup.selectOccurrence(acceptances, winner))
         .map(InputOccurrence::getTransitionId);
   }

@@ -4,10 +4,12 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Lists;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.simulator.client.CallRecord;
 import dev.anabranch.simulator.ledger.StoredTransition;
 import dev.anabranch.simulator.ledger.WorkflowTree;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import java.util.List;
 
@@ -77,9 +79,23 @@ final class FinalRefusalInvariant implements Invariant {
             .anyMatch(
                 record ->
                     record.getRunDeleted().getRunId().equals(runId)
-                        || (write.runId().isEmpty()
-                            && WriteLog.opensRun(record)
-                            && record.getRunStarted().getBaseRunId().isEmpty()));
+                        || (write.runId().isEmpty() && opensOtherChain(record, effect)));
+  }
+
+  /** A reset of a run of an earlier chain replaces the chain of {@code effect}, as a start does. */
+  private static boolean opensOtherChain(TransitionRecord record, StoredTransition effect) {
+    HistoryEvent inherited = record.getInheritedEvent();
+    if (inherited.hasWorkflowExecutionStartedEventAttributes()) {
+      String firstRunId =
+          inherited.getWorkflowExecutionStartedEventAttributes().getFirstExecutionRunId();
+      List<String> effectChainIds =
+          effect.getRecords().stream()
+              .map(each -> each.getInput().getFirstRunId())
+              .filter(id -> !id.isEmpty())
+              .toList();
+      return !effectChainIds.isEmpty() && !effectChainIds.contains(firstRunId);
+    }
+    return WriteLog.opensRun(record) && record.getRunStarted().getBaseRunId().isEmpty();
   }
 
   private static boolean isRefusal(CallRecord call) {

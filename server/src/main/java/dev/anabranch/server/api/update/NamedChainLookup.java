@@ -39,19 +39,30 @@ record NamedChainLookup(LeaderCall call, String updateId) {
   }
 
   /** The table outlives a deleted run, and has entries under its ID if it was an origin. */
-  private CompletableFuture<RunState> readRunOrItsId(String runId) {
+  CompletableFuture<RunState> readRunOrItsId(String runId) {
     return call.getPartition()
         .readRun(call.getKey(), runId)
-        .exceptionally(
+        .exceptionallyCompose(
             failure -> {
               ApiException error = ApiException.fromFailure(failure);
               if (error.getCode() != Code.NOT_FOUND) {
                 throw error;
               }
-              RunState.Builder run = RunState.newBuilder().setRunId(runId);
-              run.getOriginBuilder().getLineageBuilder().setOriginRunId(runId);
-              return run.build();
+              return call.getPartition()
+                  .readWorkflow(call.getKey())
+                  .thenApply(
+                      snapshot -> describeDeletedRun(snapshot.state().getDeletedRun(), runId));
             });
+  }
+
+  private static RunState describeDeletedRun(RunState lastDeletedRun, String runId) {
+    if (!lastDeletedRun.getRunId().isEmpty()
+        && (runId.isEmpty() || runId.equals(lastDeletedRun.getRunId()))) {
+      return lastDeletedRun;
+    }
+    RunState.Builder run = RunState.newBuilder().setRunId(runId);
+    run.getOriginBuilder().getLineageBuilder().setOriginRunId(runId);
+    return run.build();
   }
 
   private <T> CompletableFuture<T> readTable(Function<RequestTable, T> query) {

@@ -12,7 +12,6 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.api.update.UpdateAdmission.Location;
 import dev.anabranch.server.leader.workflow.LeaderCall;
-import dev.anabranch.server.partition.EqualUpdates;
 import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
@@ -149,28 +148,30 @@ record UpdateHandlers(boolean isRepeatOnly) {
             ? request.getFirstExecutionRunId()
             : request.getWorkflowExecution().getRunId();
     ApiException error = ApiException.fromFailure(failure);
-    if (error.getCode() != Code.NOT_FOUND
-        || (runId.isEmpty() && !RANDOM_UUID.matcher(getUpdateId(request)).matches())) {
+    String updateId = getUpdateId(request);
+    UpdateWaiter waiter =
+        new UpdateWaiter(call, updateId, request.getWaitPolicy().getLifecycleStage());
+    // The deleted run can be a reset run that had only reapplied the update.
+    boolean isRunDeleted = error.getStatus().equals(waiter.createDeletedRunError().getStatus());
+    if (error.getCode() != Code.NOT_FOUND && !isRunDeleted) {
       throw error;
     }
-    UpdateWaiter waiter =
-        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
-    return (runId.isEmpty()
-            ? awaitEqualUpdate(call, waiter, request)
-            : awaitUpdateOfChain(call, waiter, runId, getUpdateId(request)))
-        .thenApply(progress -> progress.requireResponse(() -> error));
-  }
-
-  private static CompletableFuture<UpdateProgress> awaitEqualUpdate(
-      LeaderCall call, UpdateWaiter waiter, UpdateWorkflowExecutionRequest request) {
-    return call.getPartition()
-        .readRows(
-            call.getKey(), rows -> EqualUpdates.findLastAcceptance(rows, request.getRequest()))
+    UpdateProgress missing = new UpdateProgress.Missing();
+    boolean canReachAnyChain = runId.isEmpty() && RANDOM_UUID.matcher(updateId).matches();
+    return (runId.isEmpty() || isRunDeleted
+            ? completedFuture(missing)
+            : awaitUpdateOfChain(call, waiter, runId, updateId))
         .thenCompose(
-            acceptanceId ->
-                acceptanceId
-                    .map(waiter::awaitAcceptedUpdate)
-                    .orElseGet(() -> completedFuture(new UpdateProgress.Missing())));
+            progress ->
+                progress instanceof UpdateProgress.Missing
+                    ? new NamedChainLookup(call, updateId)
+                        .readRunOrItsId(runId)
+                        .thenCompose(
+                            run ->
+                                waiter.awaitEqualUpdate(
+                                    request.getRequest(), canReachAnyChain ? null : run, missing))
+                    : completedFuture(progress))
+        .thenApply(progress -> progress.requireResponse(() -> error));
   }
 
   CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(

@@ -21,16 +21,19 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.UpdateRejected;
 import dev.anabranch.server.leader.workflow.LeaderCall;
+import dev.anabranch.server.partition.EqualUpdates;
 import dev.anabranch.server.partition.Partition;
 import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
 import io.temporal.api.failure.v1.ApplicationFailureInfo;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.update.v1.Outcome;
+import io.temporal.api.update.v1.Request;
 import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until one update reaches a stage, and reports its progress. It follows an update that
@@ -103,8 +106,22 @@ final class UpdateWaiter {
                     : findOriginalUpdate(delivery.dropNewestResetRun()));
   }
 
-  /** Waits for the update that the transition {@code acceptanceId} accepted. */
-  CompletableFuture<UpdateProgress> awaitAcceptedUpdate(TransitionId acceptanceId) {
+  /**
+   * Waits for the last accepted update that equals {@code request}, in the chain of {@code run}, or
+   * in any chain if that is null. Returns {@code fallback} if there is none.
+   */
+  CompletableFuture<UpdateProgress> awaitEqualUpdate(
+      Request request, @Nullable RunState run, UpdateProgress fallback) {
+    return call.getPartition()
+        .readRows(call.getKey(), rows -> EqualUpdates.findLastAcceptance(rows, request, run))
+        .thenCompose(
+            acceptanceId ->
+                acceptanceId
+                    .map(this::awaitAcceptedUpdate)
+                    .orElseGet(() -> completedFuture(fallback)));
+  }
+
+  private CompletableFuture<UpdateProgress> awaitAcceptedUpdate(TransitionId acceptanceId) {
     return findOriginalRunId(acceptanceId).thenCompose(this::awaitUpdate);
   }
 
@@ -140,11 +157,15 @@ final class UpdateWaiter {
   private <T> CompletableFuture<T> reportDeletedRun(Throwable failure) {
     return failedFuture(
         ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
-            ? new ApiException(
-                Code.FAILED_PRECONDITION,
-                "Update %s was sent to an earlier run of this workflow. That run and the update's result have been deleted."
-                    .formatted(updateId))
+            ? createDeletedRunError()
             : failure);
+  }
+
+  ApiException createDeletedRunError() {
+    return new ApiException(
+        Code.FAILED_PRECONDITION,
+        "Update %s was sent to an earlier run of this workflow. That run and the update's result have been deleted."
+            .formatted(updateId));
   }
 
   /** Release 0.3.0 re-injected updates, also into a run that the same transition reopened. */
@@ -214,9 +235,13 @@ final class UpdateWaiter {
       return () -> completedFuture(reportOutcome(runIds, toOutcome(RUN_CLOSED_FAILURE)));
     }
     String nextRunId = CloseEvents.getNextRunId(run.getCloseEvent());
-    return nextRunId.isEmpty()
-        ? () -> completedFuture(new UpdateProgress.Aborted())
-        : () -> awaitUpdate(nextRunId);
+    if (!nextRunId.isEmpty()) {
+      return () -> awaitUpdate(nextRunId);
+    }
+    // A reset reapplies only what an earlier run has accepted, so that update has had its effect.
+    return pending.getInHistory()
+        ? () -> awaitEqualUpdate(pending.getRequest(), run, new UpdateProgress.Aborted())
+        : () -> completedFuture(new UpdateProgress.Aborted());
   }
 
   /** Keeps what a response and {@link LeaderCall#setSourceRun} need. */
