@@ -137,4 +137,4 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
-          description: "A node halts when its disk is full. Add nodes or shorten retention."
+          description: "A site with full disks refuses new work, and a node without space halts. Add nodes or shorten retention."

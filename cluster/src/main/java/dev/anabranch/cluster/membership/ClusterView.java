@@ -52,6 +52,7 @@ final class ClusterView implements Topology {
   private volatile List<NodeId> reportedLiveNodes;
   private volatile List<NodeId> liveNodes;
   private volatile List<NodeId> servingNodes;
+  private volatile List<String> fullDiskNodes = List.of();
   private volatile List<NodeId> reportingNodes = List.of();
   private volatile List<NodeId> reportedGlobalVoters = List.of();
 
@@ -112,6 +113,11 @@ final class ClusterView implements Topology {
   public List<NodeId> getMetadataVoters() {
     ReplicaStatus status = replicaStatuses.get(GroupId.SITE_METADATA);
     return status == null ? List.of() : ImmutableList.sortedCopyOf(status.voters());
+  }
+
+  @Override
+  public List<String> getFullDiskNodes() {
+    return fullDiskNodes;
   }
 
   @Override
@@ -237,6 +243,7 @@ final class ClusterView implements Topology {
 
   void updateFromHeartbeat(HeartbeatResponse response) {
     reportedLiveNodes = SiteStates.createNodeIds(localSite, response.getLiveNodesList());
+    fullDiskNodes = response.getFullDiskNodesList();
     if (response.getGlobalVotersCount() > 0) {
       reportedGlobalVoters = WireNames.decodeNodes(response.getGlobalVotersList());
     }

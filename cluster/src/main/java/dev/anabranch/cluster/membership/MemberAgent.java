@@ -9,6 +9,7 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerAdmission;
 import dev.anabranch.cluster.transport.TrafficClass;
@@ -59,6 +60,7 @@ final class MemberAgent {
   private final ReplicaHost replicaHost;
   private final LeaderRouter router;
   private final ClusterView view;
+  private final Disk disk;
   private final SiteStateFile stateFile;
   private final GlobalFounding globalFounding;
   private final ControllerLink controllerLink;
@@ -90,7 +92,7 @@ final class MemberAgent {
       ReplicaHost replicaHost,
       LeaderRouter router,
       ClusterView view,
-      SiteStateFile stateFile,
+      Disk disk,
       BooleanSupplier hasLease)
       throws IOException {
     this.hasLease = hasLease;
@@ -103,7 +105,8 @@ final class MemberAgent {
     this.replicaHost = replicaHost;
     this.router = router;
     this.view = view;
-    this.stateFile = stateFile;
+    this.disk = disk;
+    this.stateFile = new SiteStateFile(runtime, disk);
     this.localNode = options.localNode();
     this.globalFounding = new GlobalFounding(runtime, transport, view, options.restore());
     this.controllerLink = new ControllerLink(runtime, transport, replicaHost, view);
@@ -342,6 +345,7 @@ final class MemberAgent {
             .setIdentity(identity.getLocalIdentity())
             .addAllMemberNames(Lists.transform(view.getState().getMembersList(), Member::getName))
             .setAcceptsDataLoss(replicaHost.acceptsDataLoss() && !hasHadAllPartitions)
+            .setDiskFull(disk.isFull())
             .setWarmingUp(warmingUp)
             .setStopping(stopping);
     if (ready && !warmingUp) {

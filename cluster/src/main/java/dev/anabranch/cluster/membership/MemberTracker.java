@@ -6,6 +6,8 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.GroupReport;
 import dev.anabranch.protocol.membership.HeartbeatRequest;
 import dev.anabranch.protocol.membership.NodePerformance;
+import dev.anabranch.protocol.membership.Placement;
+import dev.anabranch.protocol.membership.SiteState;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -135,6 +137,30 @@ final class MemberTracker {
     return findHeartbeat(name)
         .filter(heartbeat -> heartbeat.hasMember() && !heartbeat.hasPerformance())
         .isPresent();
+  }
+
+  /**
+   * Returns the nodes with a full disk whose halt would leave a partition of {@code state} without
+   * a majority. Another such node may halt, so that it does not stop its site.
+   */
+  List<String> listNeededFullDiskNodes(SiteState state) {
+    List<String> fullNames = contactsByName.keySet().stream().filter(this::hasFullDisk).toList();
+    return fullNames.stream()
+        .filter(
+            name ->
+                state.getPartitionsList().stream()
+                    .map(Placement::getNodesList)
+                    .anyMatch(names -> names.contains(name) && !hasWritableMajority(names)))
+        .toList();
+  }
+
+  private boolean hasWritableMajority(List<String> names) {
+    return 2 * names.stream().filter(name -> isLive(name) && !hasFullDisk(name)).count()
+        > names.size();
+  }
+
+  private boolean hasFullDisk(String name) {
+    return findHeartbeat(name).filter(HeartbeatRequest::getDiskFull).isPresent();
   }
 
   /** Returns the live nodes from which this controller has received a heartbeat. */

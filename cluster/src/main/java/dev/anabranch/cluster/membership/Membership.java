@@ -62,7 +62,7 @@ public final class Membership {
             replicaHost,
             router,
             view,
-            new SiteStateFile(runtime, disk),
+            disk,
             () -> hasLease.getAsBoolean());
     transport.getNetwork().requireAdmission(agent.getPeerAdmission());
     router.setMetadataLeaderFilter(agent::acceptsMetadataLeader);

@@ -157,6 +157,7 @@ final class SiteController implements GroupLeader {
     registerMember(request.getMember());
     HeartbeatResponse.Builder response =
         HeartbeatResponse.newBuilder()
+            .addAllFullDiskNodes(tracker.listNeededFullDiskNodes(committedState))
             .setLeaderConfirmed(confirmationExpiryNanos - clock.getMonotonicNanos() > 0);
     if (request.getStateVersion() != committedState.getVersion()) {
       response.setState(committedState);

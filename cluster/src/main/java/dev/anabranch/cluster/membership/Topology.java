@@ -34,6 +34,9 @@ public interface Topology {
    */
   List<NodeId> getMetadataVoters();
 
+  /** Returns the names of the nodes whose full disks must stop new work at the local site. */
+  List<String> getFullDiskNodes();
+
   /** Returns the local site's last recorded move of partitions. */
   MoveRecord getMoveRecord();
 

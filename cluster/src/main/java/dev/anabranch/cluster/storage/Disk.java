@@ -21,6 +21,9 @@ public interface Disk {
     return openFile(path);
   }
 
+  /** Returns whether only the reserve for work in progress is free. It waits for no device. */
+  boolean isFull();
+
   /** Returns the sorted file names in {@code directory}; none if it does not exist. */
   List<String> listFiles(String directory) throws IOException;
 

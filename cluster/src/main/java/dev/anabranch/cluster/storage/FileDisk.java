@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 
 /** A {@link Disk} on a directory of the local file system. */
 public final class FileDisk implements Disk {
+  private static final long MAX_RESERVE_BYTES = 2L << 30;
+  private static final int RESERVE_DIVISOR = 20;
+
   private final Path rootDirectory;
   private final boolean isReadOnly;
 
@@ -67,6 +71,13 @@ public final class FileDisk implements Disk {
     FileChannel channel =
         DirectChannels.tryOpen(file, option -> FileChannel.open(file, READ, WRITE, option));
     return channel != null ? new AlignedFile(new ChannelFile(channel)) : openFile(path);
+  }
+
+  @Override
+  public boolean isFull() {
+    File directory = rootDirectory.toFile();
+    long reserveBytes = Math.min(MAX_RESERVE_BYTES, directory.getTotalSpace() / RESERVE_DIVISOR);
+    return directory.getUsableSpace() < reserveBytes;
   }
 
   @Override

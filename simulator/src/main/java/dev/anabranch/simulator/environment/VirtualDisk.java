@@ -49,6 +49,7 @@ public final class VirtualDisk {
   private Consumer<byte[]> scanListener = _ -> {};
   private int syncCountUntilPowerCut;
   private boolean isFull;
+  private boolean isOnlyReserveFree;
   private boolean isSyncFailing;
   private Runnable replacementListener = () -> {};
   private Supplier<Optional<KeyValueReader>> runningRows = Optional::empty;
@@ -224,6 +225,15 @@ public final class VirtualDisk {
       throw new UncheckedIOException(exception);
     }
     resetRows(readRows(process));
+  }
+
+  /** Makes the disk report that it is full, while writes still succeed. */
+  public void setOnlyReserveFree(boolean isOnlyReserveFree) {
+    this.isOnlyReserveFree = isOnlyReserveFree;
+  }
+
+  boolean hasOnlyReserve() {
+    return isOnlyReserveFree;
   }
 
   void requireFreeSpace() throws IOException {

@@ -23,6 +23,11 @@ final class VirtualFileSystem implements Disk {
   }
 
   @Override
+  public boolean isFull() {
+    return disk.hasOnlyReserve();
+  }
+
+  @Override
   public List<String> listFiles(String directory) {
     return disk.getFileTable(process).listFiles(directory);
   }

@@ -116,7 +116,8 @@ public final class WorkflowRouter {
                 runtime.getRandom(),
                 matcher::getExpectedWaitMillis,
                 matcher.getBacklogWaits()::getNamespaceWaitMillis,
-                writePressure));
+                writePressure),
+            topology::getFullDiskNodes);
   }
 
   /** Validates the names that a request gives for its workflow, and returns the workflow's key. */

@@ -38,7 +38,8 @@ class AdmissionControllerTest {
               new SplittableRandom(1),
               _ -> backlogWaitMillis,
               _ -> backlogWaitMillis,
-              () -> writePressure));
+              () -> writePressure),
+          List::of);
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test
