@@ -22,6 +22,12 @@ public final class LegacyStepDetector {
 
   private record RunQueue(String runId, String queueName) {}
 
+  public LegacyStepDetector(Transition... transitions) {
+    for (Transition transition : transitions) {
+      addTransition(transition);
+    }
+  }
+
   public void addTransition(Transition transition) {
     boolean flushesBuffer =
         transition.getRecordsList().stream().anyMatch(TransitionRecord::hasBufferFlushed);

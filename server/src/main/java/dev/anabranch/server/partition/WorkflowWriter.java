@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.LegacyStepDetector;
 import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.request.RequestRows;
@@ -128,6 +129,9 @@ public final class WorkflowWriter {
     RejectedArguments.trackTransition(entry.getHeadBuilder(), transition, after.getRun())
         .forEach(id -> heartbeatHandler.handleHeartbeat(entry.getKey(), transition.getId(), id));
     writeCheckpointIfDue(entry);
+    if (cause != Cause.DECISION) {
+      detectLegacySteps(entry, transition);
+    }
     boolean startsSegment =
         transition.getId().getFailoverVersion() != transition.getParentId().getFailoverVersion();
     long headIntervalBytes = (long) HEAD_INTERVAL_IN_STATES * after.getSerializedSize();
@@ -144,7 +148,15 @@ public final class WorkflowWriter {
   /** Stages a transition of any branch without applying it. */
   public void storeTransition(WorkflowEntry entry, SerializedTransition transition) {
     writeTransition(entry, transition);
+    detectLegacySteps(entry, transition.message());
     heads.writeHead(entry);
+  }
+
+  private void detectLegacySteps(WorkflowEntry entry, Transition transition) {
+    if (!entry.getHead().getLegacySteps()
+        && new LegacyStepDetector(transition).mayHaveLegacySteps(entry.getState().getRun())) {
+      setLegacySteps(entry, /* hasLegacySteps= */ true);
+    }
   }
 
   /** Unless the entry is rebuilding, {@code state} must be the fold of the winning branch. */
@@ -187,9 +199,6 @@ public final class WorkflowWriter {
 
   /** Keeps the result of a step of a losing branch, until the winner completes that step. */
   public void addSalvageableStep(WorkflowEntry entry, CompletedStep step) {
-    if (!entry.mayHaveLegacySteps()) {
-      entry.getHeadBuilder().setLegacySteps(false);
-    }
     if (!entry.hasCapacityFor(step)) {
       discardSalvageableSteps(entry, step.getFailoverVersion());
     }
@@ -244,6 +253,9 @@ public final class WorkflowWriter {
 
   private void writeTransition(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
+    if (entry.getTree().isEmpty() && !entry.mayHaveLegacySteps()) {
+      entry.getHeadBuilder().setLegacySteps(false);
+    }
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
     writeRows(entry, serialized);
   }

@@ -13,15 +13,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 
 /** The files and key-value rows of a machine, and their faults. */
 public final class VirtualDisk {
@@ -171,6 +174,20 @@ public final class VirtualDisk {
     }
     resetRows(rows);
     return keys.size();
+  }
+
+  /** Replaces the values of flushed rows. Call it while no process runs. */
+  public void replaceValues(Predicate<byte[]> keyFilter, UnaryOperator<byte[]> replacement) {
+    Map<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    RowTree rows = rowVersions.getLast();
+    rows.scan(
+        new byte[] {0},
+        new byte[] {-1},
+        (key, value) -> !keyFilter.test(key) || values.put(key, value) == null);
+    for (Map.Entry<byte[], byte[]> row : values.entrySet()) {
+      rows = rows.put(row.getKey(), replacement.apply(row.getValue()));
+    }
+    resetRows(rows);
   }
 
   /** Deletes the content. Call it while no process runs. */

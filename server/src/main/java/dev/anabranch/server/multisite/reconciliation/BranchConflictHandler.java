@@ -9,6 +9,7 @@ import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.reconciliation.RunEventRange;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.multisite.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.multisite.replication.standby.ConflictHandler;
@@ -123,7 +124,10 @@ final class BranchConflictHandler implements ConflictHandler {
     writer.storeTransition(entry, serialized);
     storeRolledBackRecords(entry, work);
     rollbackLog.recordStrandedTransition(entry, transition);
-    if (work.getLegacyStepDetector().mayHaveLegacyStepsOf(entry.getState().getRun())) {
+    RunState run = entry.getState().getRun();
+    if (work.getLegacyStepDetector().mayHaveLegacyStepsOf(run)
+        || (entry.mayHaveLegacySteps()
+            && work.getSteps().stream().anyMatch(step -> step.getRunId().equals(run.getRunId())))) {
       reconciler.requireRebuild(entry);
     } else if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
       reconciler.setDirtyFlag(entry);

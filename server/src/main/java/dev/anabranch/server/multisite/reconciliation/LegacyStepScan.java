@@ -44,12 +44,9 @@ final class LegacyStepScan {
 
   /** Returns whether {@code transition}, which extends the winner, changes the derived keys. */
   static boolean invalidatesSteps(WorkflowEntry entry, Transition transition) {
-    if (!entry.getHead().getLegacySteps()) {
-      return false;
-    }
-    LegacyStepDetector detector = new LegacyStepDetector();
-    detector.addTransition(transition);
-    return detector.mayHaveLegacyStepsOf(entry.getState().getRun());
+    return entry.getTree().getSegments().size() > 1
+        && new LegacyStepDetector(transition).mayHaveLegacyStepsOf(entry.getState().getRun())
+        && !entry.getTree().getLosingBranches().isEmpty();
   }
 
   /** Notes a transition that has just extended the winning branch. */
@@ -87,7 +84,7 @@ final class LegacyStepScan {
   }
 
   private void scanBranch(WorkflowRows rows, Branch branch, Consumer<Transition> visitor) {
-    if (run.hasFirstTransitionId() && branch.contains(run.getFirstTransitionId())) {
+    if (containsRun(branch)) {
       rows.scanTransitions(
           branch.getRangesFrom(run.getFirstTransitionId()),
           transition -> {
@@ -98,6 +95,10 @@ final class LegacyStepScan {
             return true;
           });
     }
+  }
+
+  private boolean containsRun(Branch branch) {
+    return run.hasFirstTransitionId() && branch.contains(run.getFirstTransitionId());
   }
 
   private void addStep(CompletedStep step) {
@@ -124,6 +125,10 @@ final class LegacyStepScan {
     }
     steps.forEach(step -> writer.addSalvageableStep(entry, step));
     // A later switch can make another run current.
-    writer.setLegacySteps(entry, hasUnscannedSteps || scanned.mayHaveLegacyStepsOf(run));
+    writer.setLegacySteps(
+        entry,
+        hasUnscannedSteps
+            || scanned.mayHaveLegacySteps(run)
+            || !tree.getLosingBranches().stream().allMatch(this::containsRun));
   }
 }

@@ -174,7 +174,7 @@ public final class WorkflowEntry {
     return !salvageableSteps.isEmpty();
   }
 
-  /** Returns whether an earlier release wrote the salvageable steps, which a rebuild must check. */
+  /** Returns whether the tree has salvageable steps and has never been checked for legacy ones. */
   public boolean hasUncheckedSteps() {
     return hasSalvageableSteps() && !head.hasLegacySteps();
   }
