@@ -22,6 +22,7 @@ import dev.anabranch.server.api.console.ConsoleRoutes;
 import dev.anabranch.server.api.grpc.GrpcListener;
 import dev.anabranch.server.api.http.HttpListener;
 import dev.anabranch.server.api.http.StatusRoutes;
+import dev.anabranch.server.api.rest.RestRoutes;
 import dev.anabranch.server.api.security.NodeSecurity;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.partition.context.DiskCacheDirectory;
@@ -129,6 +130,7 @@ public final class ServerProcess implements Closeable {
         .getControlLoop()
         .execute(() -> namespaces.addListener(grpcListener::setNamespaceActive));
     ConsoleRoutes.addRoutes(httpListener, node.getConsoleGateway(), config);
+    RestRoutes.addRoutes(httpListener, node.getApi(), runtime.getClock());
     startupWarmUp =
         resources.register(
             new StartupWarmUp(

@@ -13,11 +13,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** Starts Temporal's development server and an Anabranch node, and stops them when closed. */
 final class ComparedServers implements AutoCloseable {
   private final Path directory;
   private final Deque<Runnable> cleanupActions = new ArrayDeque<>();
+  private final Map<String, String> httpAddresses = new HashMap<>();
 
   ComparedServers(Path directory) {
     this.directory = directory;
@@ -29,7 +33,7 @@ final class ComparedServers implements AutoCloseable {
   }
 
   String startTemporal() throws IOException {
-    int port = Ports.findFreeRange(1);
+    int port = Ports.findFreeRange(2);
     Process process =
         new ProcessBuilder(
                 "temporal",
@@ -42,6 +46,8 @@ final class ComparedServers implements AutoCloseable {
                 "--dynamic-config-value=frontend.namespaceRPS.visibility=10000",
                 "--ip",
                 "127.0.0.1",
+                "--http-port",
+                String.valueOf(port + 1),
                 "--port",
                 String.valueOf(port))
             .redirectErrorStream(true)
@@ -50,6 +56,7 @@ final class ComparedServers implements AutoCloseable {
     cleanupActions.push(process::destroyForcibly);
     Polling.waitUntil(
         "start of Temporal's server", Duration.ofMinutes(1), this::hasTemporalStarted);
+    httpAddresses.put(Ports.formatAddress(port), Ports.formatAddress(port + 1));
     return Ports.formatAddress(port);
   }
 
@@ -67,7 +74,13 @@ final class ComparedServers implements AutoCloseable {
         LocalCluster.create(
             directory.resolve("cluster"), options, LocalCluster.Lifetime.THIS_PROCESS);
     cleanupActions.push(cluster::close);
+    var node = cluster.getStatus().sites().getFirst().nodes().getFirst();
+    httpAddresses.put(cluster.getAddress("east"), node.httpAddress());
     return cluster.getAddress("east");
+  }
+
+  String getHttpAddress(String grpcAddress) {
+    return Objects.requireNonNull(httpAddresses.get(grpcAddress));
   }
 
   WorkflowServiceStubs connectToServer(String address) {

@@ -218,6 +218,16 @@ final class ClientAccessIT {
   }
 
   @Test
+  void httpApiChecksTheRolesOfGrpc() throws Exception {
+    String path = "/api/v1/namespaces/default/workflow-count";
+
+    assertThat(getHttpStatus(path, "")).isEqualTo(401);
+    assertThat(getHttpStatus(path, "other-owner")).isEqualTo(403);
+    assertThat(getHttpStatus("/api/v1/namespaces/other", "reader")).isEqualTo(403);
+    assertThat(getHttpStatus("/api/v1/namespaces/other", "other-owner")).isEqualTo(200);
+  }
+
+  @Test
   void refusesAPlaintextClient() {
     ManagedChannel plaintext =
         Grpc.newChannelBuilderForAddress(

@@ -9,7 +9,8 @@ import java.net.URI;
  *
  * @param uri the request target, with its path and query
  */
-public record HttpCall(URI uri, byte[] body, Principal principal, String authorization) {
+public record HttpCall(
+    String method, URI uri, byte[] body, Principal principal, String authorization) {
   // The generated method would print the credentials.
   @Override
   public String toString() {

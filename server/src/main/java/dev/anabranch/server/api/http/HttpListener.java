@@ -37,22 +37,26 @@ public final class HttpListener implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
   private static final int MAX_BODY_BYTES = 1 << 20;
 
-  /** The JDK's server has no limits by default, and reads them from system properties only. */
-  private static final ImmutableMap<String, String> SERVER_LIMITS =
+  /**
+   * The JDK's server has no limits by default, and reads its options from system properties only.
+   * It writes a body apart from its headers, which Nagle's algorithm would delay by 40 ms.
+   */
+  private static final ImmutableMap<String, String> SERVER_OPTIONS =
       ImmutableMap.of(
           "jdk.httpserver.maxConnections",
           "1000",
           "sun.net.httpserver.maxReqTime",
           "20",
           "sun.net.httpserver.maxRspTime",
-          "300");
+          "300",
+          "sun.net.httpserver.nodelay",
+          "true");
 
   private final HttpServer server;
   private final NodeSecurity security;
   private final boolean loopbackOnly;
   private final Map<String, Function<String, HttpReply>> publicRoutes = new ConcurrentHashMap<>();
-  private final NavigableMap<String, Function<HttpCall, HttpReply>> routes =
-      new ConcurrentSkipListMap<>();
+  private final NavigableMap<String, HttpRoute> routes = new ConcurrentSkipListMap<>();
 
   private HttpListener(HttpServer server, NodeSecurity security) {
     this.server = server;
@@ -61,7 +65,7 @@ public final class HttpListener implements Closeable {
   }
 
   public static HttpListener start(Address address, NodeSecurity security) throws IOException {
-    SERVER_LIMITS.forEach(System.getProperties()::putIfAbsent);
+    SERVER_OPTIONS.forEach(System.getProperties()::putIfAbsent);
     HttpServer server = createServer(security.createHttpContext());
     try {
       server.bind(address.resolveHost(), 0);
@@ -85,7 +89,7 @@ public final class HttpListener implements Closeable {
    * it that have no route of their own. The handler checks the principal's roles. A {@code GET}
    * handler must not change anything.
    */
-  public void addRoute(String method, String path, Function<HttpCall, HttpReply> handler) {
+  public void addRoute(String method, String path, HttpRoute handler) {
     checkState(
         routes.putIfAbsent(method + " " + path, handler) == null,
         "%s %s already has a handler",
@@ -119,11 +123,16 @@ public final class HttpListener implements Closeable {
 
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
+      String path = Objects.requireNonNullElse(exchange.getRequestURI().getPath(), "");
+      HttpRoute route = findRoute(exchange.getRequestMethod(), path);
       HttpReply reply;
       try {
-        reply = routeRequest(exchange);
+        reply = serveRequest(exchange, path, route);
       } catch (RuntimeException e) {
-        reply = convertFailure(e);
+        reply = route.createErrorReply(ApiException.fromFailure(e));
+        if (reply.status() == 500) {
+          LOG.error("HTTP handler failed", e);
+        }
       }
       Headers headers = exchange.getResponseHeaders();
       headers.set("Content-Type", reply.contentType());
@@ -141,8 +150,8 @@ public final class HttpListener implements Closeable {
     }
   }
 
-  private HttpReply routeRequest(HttpExchange exchange) throws IOException {
-    String path = Objects.requireNonNullElse(exchange.getRequestURI().getPath(), "");
+  private HttpReply serveRequest(HttpExchange exchange, String path, HttpRoute route)
+      throws IOException {
     int prefixLength = path.indexOf('/', 1) + 1;
     Function<String, HttpReply> publicHandler =
         publicRoutes.get(prefixLength == 0 ? path : path.substring(0, prefixLength));
@@ -159,13 +168,16 @@ public final class HttpListener implements Closeable {
         security.authenticateHttpCaller(exchange.getRequestMethod() + " " + path, authorization);
     byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
     if (body.length > MAX_BODY_BYTES) {
-      return HttpReply.createText(413, "the body exceeds " + MAX_BODY_BYTES + " bytes");
+      String message = "the body exceeds " + MAX_BODY_BYTES + " bytes";
+      HttpReply refusal = route.createErrorReply(new ApiException(Code.INVALID_ARGUMENT, message));
+      return new HttpReply(413, refusal.contentType(), refusal.body());
     }
-    return findHandler(exchange.getRequestMethod(), path)
-        .apply(new HttpCall(exchange.getRequestURI(), body, principal, authorization));
+    return route.handleCall(
+        new HttpCall(
+            exchange.getRequestMethod(), exchange.getRequestURI(), body, principal, authorization));
   }
 
-  private Function<HttpCall, HttpReply> findHandler(String method, String path) {
+  private HttpRoute findRoute(String method, String path) {
     String target = method + " " + path;
     return routes.headMap(target, true).descendingMap().entrySet().stream()
         .filter(
@@ -175,25 +187,9 @@ public final class HttpListener implements Closeable {
                     : target.equals(route.getKey()))
         .map(Map.Entry::getValue)
         .findFirst()
-        .orElseThrow(() -> new ApiException(Code.NOT_FOUND, "no route for " + target));
-  }
-
-  private static HttpReply convertFailure(RuntimeException exception) {
-    ApiException failure = ApiException.fromFailure(exception);
-    int status =
-        switch (failure.getCode()) {
-          case INVALID_ARGUMENT, OUT_OF_RANGE -> 400;
-          case UNAUTHENTICATED -> 401;
-          case PERMISSION_DENIED -> 403;
-          case NOT_FOUND -> 404;
-          case ALREADY_EXISTS, ABORTED, FAILED_PRECONDITION -> 409;
-          case RESOURCE_EXHAUSTED -> 429;
-          case UNAVAILABLE, DEADLINE_EXCEEDED -> 503;
-          default -> 500;
-        };
-    if (status == 500) {
-      LOG.error("HTTP handler failed", exception);
-    }
-    return HttpReply.createText(status, failure.getStatus().getMessage());
+        .orElse(
+            _ -> {
+              throw new ApiException(Code.NOT_FOUND, "no route for " + target);
+            });
   }
 }

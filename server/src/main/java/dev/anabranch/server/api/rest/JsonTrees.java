@@ -1,0 +1,78 @@
+package dev.anabranch.server.api.rest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.Gson;
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.Strictness;
+import com.google.gson.TypeAdapter;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and traverses JSON. Gson's trees keep each number's text, so a payload loses no digit. */
+final class JsonTrees {
+  private static final TypeAdapter<JsonElement> ADAPTER = new Gson().getAdapter(JsonElement.class);
+
+  private JsonTrees() {}
+
+  /** Fails unless {@code bytes} is exactly one JSON value in UTF-8. */
+  static JsonElement parseJson(byte[] bytes) throws IOException {
+    var reader =
+        new JsonReader(new InputStreamReader(new ByteArrayInputStream(bytes), UTF_8.newDecoder()));
+    reader.setStrictness(Strictness.STRICT);
+    JsonElement value = ADAPTER.read(reader);
+    if (reader.peek() != JsonToken.END_DOCUMENT) {
+      throw new IOException("data follows the JSON value");
+    }
+    return value;
+  }
+
+  /** Accepts a field's JSON name and its name in the schema. */
+  static @Nullable FieldDescriptor findField(Descriptor type, String name) {
+    for (FieldDescriptor field : type.getFields()) {
+      if (field.getJsonName().equals(name) || field.getName().equals(name)) {
+        return field;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Replaces each value of a field of {@code message} with the result of {@code mapper}, also in
+   * lists and maps. What does not fit {@code type} stays, for protobuf's parser to refuse.
+   */
+  static void mapValues(
+      Descriptor type,
+      JsonObject message,
+      BiFunction<FieldDescriptor, JsonElement, JsonElement> mapper) {
+    for (var entry : message.entrySet()) {
+      FieldDescriptor field = findField(type, entry.getKey());
+      if (field == null || entry.getValue().isJsonNull()) {
+        continue;
+      }
+      if (field.isMapField()) {
+        FieldDescriptor valueField = field.getMessageType().findFieldByName("value");
+        if (entry.getValue() instanceof JsonObject map) {
+          map.asMap().replaceAll((_, value) -> mapper.apply(valueField, value));
+        }
+      } else if (!field.isRepeated()) {
+        entry.setValue(mapper.apply(field, entry.getValue()));
+      } else if (entry.getValue() instanceof JsonArray list) {
+        list.asList().replaceAll(value -> mapper.apply(field, value));
+      }
+    }
+  }
+
+  static boolean isString(@Nullable JsonElement value) {
+    return value != null && value.isJsonPrimitive() && value.getAsJsonPrimitive().isString();
+  }
+}
