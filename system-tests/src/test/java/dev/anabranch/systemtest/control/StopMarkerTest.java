@@ -18,9 +18,11 @@ import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that was accepted before a stop opens a run after it. */
 class StopMarkerTest extends PaymentFixture {
@@ -106,6 +108,27 @@ class StopMarkerTest extends PaymentFixture {
     central.getClient().failOverByForce();
 
     stopWorkflow(stop);
+    completeWorkflow(central, WORKFLOW_ID);
+
+    assertSignalsAreLate(List.of(signal));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1_000, 2_000})
+  void cancellationOfAClosedRunCoversEarlierSignalsAlthoughAStartFollowsAtOnce(int delayMicros) {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    String signal = sendSignal(east, "note");
+    central.getClient().failOverByForce();
+    completeWorkflow(central, WORKFLOW_ID);
+    scenario.runFor(Duration.ofMinutes(3));
+    var cancel = scenario.getRequests().createCancel(WORKFLOW_ID);
+    var method = WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod();
+
+    CompletableFuture<Code> attempt = sendAttempt(central, method, cancel);
+    scenario.runFor(Duration.ofNanos(1_000L * delayMicros));
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    assertThat(scenario.getScheduler().awaitResult(attempt)).isEqualTo(Code.OK);
     completeWorkflow(central, WORKFLOW_ID);
 
     assertSignalsAreLate(List.of(signal));

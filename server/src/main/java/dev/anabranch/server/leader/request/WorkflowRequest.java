@@ -7,6 +7,7 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.Partition;
@@ -168,6 +169,12 @@ public final class WorkflowRequest {
       decision.setControlOperation(false);
       return result;
     }
+    // A start could precede the marker that AnswerCheck writes for a closed run.
+    isStop |=
+        policy.stopKind() == RequestPolicy.StopKind.STOP
+            && parentObservation.isReconciling()
+            && decision.getContext().formatVersion() >= FormatVersions.VERSION_4
+            && policy.target().selectsRun(decision.getRun());
     // The retry of a replacing start can write a receipt, and replaces nothing.
     if (isStop
         && (policy.stopKind() == RequestPolicy.StopKind.STOP
