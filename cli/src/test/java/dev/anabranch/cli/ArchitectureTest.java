@@ -90,6 +90,19 @@ class ArchitectureTest {
   }
 
   @Test
+  void engineFeaturesUseNeitherIndexesNorReconciliation() {
+    String[] upperPackages = {"dev.anabranch.engine.index", "dev.anabranch.engine.reconciliation"};
+    noClasses()
+        .that(
+            resideInAnyPackage("dev.anabranch.engine..")
+                .and(not(resideInAnyPackage(upperPackages))))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(upperPackages)
+        .check(CLASSES);
+  }
+
+  @Test
   void handlersSeeNeitherLagWindowsNorConfirmations() {
     noClasses()
         .that()

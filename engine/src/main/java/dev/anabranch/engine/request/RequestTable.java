@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that one branch of a workflow ID has stored, under the keys of {@link InputIds}.
- * {@link RequestRows} derives the entries.
+ * {@code RequestRows} derives the entries.
  */
 @FunctionalInterface
 public interface RequestTable {

@@ -9,6 +9,7 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.engine.reconciliation.OrphanInputs;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.command.v1.Command;

@@ -2,10 +2,10 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.index.RequestRows;
 import dev.anabranch.engine.reconciliation.LegacyStepDetector;
 import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
-import dev.anabranch.engine.request.RequestRows;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;

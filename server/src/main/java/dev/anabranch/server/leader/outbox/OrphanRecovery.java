@@ -3,9 +3,9 @@ package dev.anabranch.server.leader.outbox;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.child.ChainOrigins;
-import dev.anabranch.engine.child.OrphanInputs;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.OrphanInputs;
 import dev.anabranch.engine.signal.RefusedSignals;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;

@@ -1,9 +1,9 @@
 package dev.anabranch.server.multisite.reconciliation;
 
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.index.RequestRows;
 import dev.anabranch.engine.reconciliation.LegacyStepDetector;
 import dev.anabranch.engine.reconciliation.LostInputs;
-import dev.anabranch.engine.request.RequestRows;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;

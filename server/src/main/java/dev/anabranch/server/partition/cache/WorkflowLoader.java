@@ -2,7 +2,7 @@ package dev.anabranch.server.partition.cache;
 
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.TransitionRange;
-import dev.anabranch.engine.request.RequestRows;
+import dev.anabranch.engine.index.RequestRows;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;

@@ -1,4 +1,4 @@
-package dev.anabranch.engine.request;
+package dev.anabranch.engine.index;
 
 import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.state.InputIds;

@@ -1,10 +1,11 @@
-package dev.anabranch.engine.child;
+package dev.anabranch.engine.reconciliation;
 
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
+import dev.anabranch.engine.child.ChainOrigins;
+import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.state.Decision;
