@@ -307,6 +307,37 @@
         <excludedGroups></excludedGroups>
       </properties>
     </profile>
+    <!-- -Dparallel-its runs the integration tests in three JVMs, each with ports of its own. -->
+    <profile>
+      <id>parallel-its</id>
+      <activation>
+        <property>
+          <name>parallel-its</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <anabranch.portSlice>0</anabranch.portSlice>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <forkCount>3</forkCount>
+              <systemPropertyVariables>
+                <!-- Maven would replace the placeholder alone with null. -->
+                <anabranch.portSlice>0${surefire.forkNumber}</anabranch.portSlice>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Checkstyle and Error Prone on all code, and NullAway on source. -Dquick omits them. -->
     <profile>
       <id>static-analysis</id>

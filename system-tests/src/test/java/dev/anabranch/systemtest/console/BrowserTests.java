@@ -2,6 +2,7 @@ package dev.anabranch.systemtest.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.systemtest.fixture.NpmProjects;
 import dev.anabranch.testkit.cluster.Subprocesses;
 import java.io.File;
 import java.io.IOException;
@@ -15,8 +16,7 @@ public final class BrowserTests {
 
   public static void runTestFile(String fileName, Map<String, String> environment)
       throws IOException {
-    Subprocesses.runCommand(
-        new ProcessBuilder("npm", "ci", "--no-audit", "--no-fund").directory(PROJECT_DIRECTORY));
+    NpmProjects.installDependencies(PROJECT_DIRECTORY.toPath());
     ProcessBuilder command =
         new ProcessBuilder("npm", "test", fileName).directory(PROJECT_DIRECTORY);
     command.environment().putAll(environment);

@@ -2,6 +2,7 @@ package dev.anabranch.systemtest.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.systemtest.fixture.NpmProjects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ public final class SdkProcesses implements AutoCloseable {
   /** Installs the dependencies of the project that contains {@code script}. */
   Program installTypeScript(Path script) throws IOException {
     Path project = script.toAbsolutePath().resolveSibling("");
-    runProgram("npm", new Program(project, List.of("npm", "ci", "--ignore-scripts", "--no-audit")));
+    NpmProjects.installDependencies(project);
     return new Program(
         project, List.of("node", "--import", "tsx", script.toAbsolutePath().toString()));
   }

@@ -15,6 +15,14 @@ public final class Ports {
       Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int MAX_AUTOMATIC_PORT = 32_700;
   private static final int AUTOMATIC_PORT_COUNT = 3_700;
+
+  /**
+   * An index from 0 to 3 that limits a process to its own ports. Test JVMs that run together need
+   * it, because the port of a stopped node looks free.
+   */
+  private static final String SLICE_PROPERTY = "anabranch.portSlice";
+
+  private static final int SLICE_PORT_COUNT = 900;
   private static final int MIN_UNPRIVILEGED_PORT = 1_024;
   private static final int RANGE_ALIGNMENT = 50;
   private static final int MAX_ATTEMPTS = 100;
@@ -23,8 +31,13 @@ public final class Ports {
 
   /** Returns the first of {@code portCount} consecutive free ports. */
   public static int findFreeRange(int portCount) throws IOException {
-    int rangeStart = getAutomaticRangeEnd() - AUTOMATIC_PORT_COUNT;
-    int startCount = (AUTOMATIC_PORT_COUNT - portCount) / RANGE_ALIGNMENT;
+    String sliceIndex = System.getProperty(SLICE_PROPERTY);
+    int rangeSize = sliceIndex == null ? AUTOMATIC_PORT_COUNT : SLICE_PORT_COUNT;
+    int rangeStart =
+        getAutomaticRangeEnd()
+            - AUTOMATIC_PORT_COUNT
+            + (sliceIndex == null ? 0 : Integer.parseInt(sliceIndex) * SLICE_PORT_COUNT);
+    int startCount = (rangeSize - portCount) / RANGE_ALIGNMENT;
     for (int attempt = 0; attempt < MAX_ATTEMPTS && startCount > 0; attempt++) {
       int firstPort =
           rangeStart + RANGE_ALIGNMENT * ThreadLocalRandom.current().nextInt(startCount);
