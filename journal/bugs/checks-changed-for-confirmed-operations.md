@@ -36,6 +36,26 @@ None of these is known to hide a defect.
 | `InactiveSiteCasesTest` accepts `OK` or `UNAVAILABLE` for each first attempt | An acknowledged control operation under held replication, or a signal that waits | Pass the expected code |
 | `AdminCommandsIT` expects no dropped input | It no longer checks the command's output for one, or that the alert's metric rises. `LostOperationTest` checks the API and the counter | Lose an operation by `declare-lost` |
 
+### Remedies applied
+
+A second model that wrote none of the changes applied these. No stricter check showed a server defect.
+
+| Check | Now |
+| --- | --- |
+| Orphans under random load | `DeclaredLossSimulationTest.orphansGetNoTasksAndLoseNoSignals` requires a lost child in each of 4 seeds. It has no random faults |
+| The timeout of a waiting result | `SalvageTest.resultWaitsForAnEarlierInputUntilItsAttemptWouldTimeOut` |
+| Orphans in stored data | `FirstReleaseOrphansIT` and `FirstReleaseScheduledOrphansIT` had been added meanwhile |
+| An update that 0.3.0 has re-injected | Still without a test of its reset, rejection and drop |
+| `ReleaseFixture` | Only a restore runs `site init`. An upgrade must exclude no site, and a restore all but one |
+| `repeatsStoredResult` | The winner must not have closed the run, or have an outcome of the step |
+| `DefiniteRefusalInvariant` | It requires a failure of the relayed call, which `RelayLog` takes from the frames |
+| `InactiveSiteCasesTest` | Each case has its exact code |
+| `AdminCommandsIT` | It loses a cancellation by `declare-lost`, and checks the output and the alert's metric |
+| `MemoryBudgetScenarioTest` | Exactly 16 resets are decided. The lower bound of 1 would have accepted serial resets |
+
+`WorkflowTree.getPendingInputIds` ignores a lost start whose request ID the winner has started. That is sound: the ID exists only on a losing
+branch that recorded the start's loss, the winning run is that request's effect, and no signal's ID has the prefix.
+
 ## Weaker, as the design requires
 
 | Check | Reason |

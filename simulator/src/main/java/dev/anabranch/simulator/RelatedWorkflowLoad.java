@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * Adds short workflows that affect each other, so that most lag windows hold a message, a close, a
  * compensation, or an update before a signal. Clients also signal the children.
  */
-final class RelatedWorkflowLoad {
+public final class RelatedWorkflowLoad {
   private static final int WORKFLOW_COUNT = 3;
   private static final int MAX_STEP_COUNT = 4;
   private static final int MAX_INTERVAL_MILLIS = 600;
@@ -31,7 +31,7 @@ final class RelatedWorkflowLoad {
   private final SplittableRandom random;
 
   /** With {@code hasLongChildren}, many children outlast a failover. */
-  RelatedWorkflowLoad(Scenario scenario, Workload workload, boolean hasLongChildren) {
+  public RelatedWorkflowLoad(Scenario scenario, Workload workload, boolean hasLongChildren) {
     this.maxChildSleepMillis = hasLongChildren ? 40_000 : 4_000;
     this.scenario = scenario;
     this.workload = workload;
@@ -40,7 +40,7 @@ final class RelatedWorkflowLoad {
   }
 
   /** Runs until the workload stops. */
-  void start() {
+  public void start() {
     scheduleOperation(
         () -> {
           runOperation(drawWorkflowId());

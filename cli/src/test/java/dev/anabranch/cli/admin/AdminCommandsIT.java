@@ -10,6 +10,7 @@ import dev.anabranch.testkit.cluster.ClusterOptions;
 import dev.anabranch.testkit.cluster.ClusterStatus;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.cluster.Polling;
+import dev.anabranch.testkit.link.LinkFault;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.io.IOException;
@@ -24,13 +25,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The runbook's commands against three sites of one process each. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AdminCommandsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -173,13 +178,46 @@ class AdminCommandsIT {
         .contains("Retried 0 steps");
     assertThat(runAt("west", "rollback", "dropped-inputs").requireOutput())
         .contains("No dropped inputs");
-    assertAlertMetric("AnabranchLateSignals", "west", 1);
-    assertAlertMetric("AnabranchInputsDropped", "west", 0);
-    assertAlertMetric("AnabranchRunsReopened", "west", 0);
+    assertAlertMetric("AnabranchLateSignals", "freight", 1);
+    assertAlertMetric("AnabranchInputsDropped", "freight", 0);
+    assertAlertMetric("AnabranchRunsReopened", "freight", 0);
   }
 
-  /** Checks the counter that the Prometheus rule {@code alertName} evaluates. */
-  private static void assertAlertMetric(String alertName, String siteName, double expectedValue)
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void operationThatADeclaredLossRollsBackIsListedAndCounted() throws IOException {
+    runAt("east", "namespace", "create", "customs").requireOutput();
+    try (SiteClient east = new SiteClient(cluster.getAddress("east"), "customs");
+        SiteClient west = new SiteClient(cluster.getAddress("west"), "customs")) {
+      WorkflowOptions options =
+          WorkflowOptions.newBuilder().setWorkflowId("filing").setTaskQueue("none").build();
+      east.getWorkflowClient().newUntypedWorkflowStub("Shipment", options).start();
+      awaitOutput("winning", "west", "workflow", "branches", "filing", "-n", "customs");
+      cluster.addFaults(new LinkFault(LinkFault.Kind.HELD_REPLICATION, LinkFault.OTHERS, "west"));
+      getWorkflow(east, "filing").cancel();
+      cluster.killSite("east");
+      cluster.killSite("central");
+
+      Polling.waitUntil(
+          "the declaration",
+          TIMEOUT,
+          () ->
+              runAt("west", "namespace", "declare-lost", "east", "central", "--yes").exitCode()
+                  == 0);
+      getWorkflow(west, "filing").signal("cleared");
+    }
+    cluster.heal();
+    cluster.restartSite("east");
+    cluster.restartSite("central");
+
+    awaitOutput("cancel/", "west", "rollback", "dropped-inputs", "-n", "customs");
+    assertThat(runAt("west", "rollback", "dropped-inputs").requireOutput())
+        .containsPattern("customs +filing +cancel/\\S+ +workflow-execution-cancel-requested");
+    assertAlertMetric("AnabranchInputsDropped", "customs", 1);
+  }
+
+  /** Checks at west the counter that the Prometheus rule {@code alertName} evaluates. */
+  private static void assertAlertMetric(String alertName, String namespace, double expectedValue)
       throws IOException {
     Matcher rule =
         Pattern.compile("alert: " + alertName + "\\s+expr: .*?(anabranch_\\w+)")
@@ -187,13 +225,14 @@ class AdminCommandsIT {
     assertThat(rule.find()).as("the rule %s exists", alertName).isTrue();
     ClusterStatus.Site site =
         cluster.getStatus().sites().stream()
-            .filter(each -> each.name().equals(siteName))
+            .filter(each -> each.name().equals("west"))
             .findFirst()
             .orElseThrow();
     URI metricsUri = URI.create("http://" + site.nodes().getFirst().httpAddress() + "/metrics");
     assertThat(Resources.readLines(metricsUri.toURL(), StandardCharsets.UTF_8))
         .filteredOn(
-            line -> line.startsWith(rule.group(1)) && line.contains("namespace=\"freight\""))
+            line ->
+                line.startsWith(rule.group(1)) && line.contains("namespace=\"" + namespace + "\""))
         .singleElement()
         .asString()
         .endsWith(" " + expectedValue);

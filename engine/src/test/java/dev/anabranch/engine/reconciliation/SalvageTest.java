@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.DecisionContext;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -47,6 +50,41 @@ class SalvageTest {
     assertThat(winner.salvageFrom(loser)).isEqualTo(1);
     winner.completeTask(scheduleActivity("book"));
     assertThat(winner.salvageFrom(loser)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {59_999, 60_000})
+  void resultWaitsForAnEarlierInputUntilItsAttemptWouldTimeOut(long elapsedMillis) {
+    loser.completeTask(scheduleActivity("file"));
+    TaskToken token = loser.startActivity(5);
+    TestBranch winner = loser.fork();
+    loser.signal("pending");
+    TransitionId signalId = loser.getTransitions().getLast().getId();
+    loser.completeActivity(token, "filed");
+    CompletedStep step = winner.listLostSteps(loser).getFirst();
+    DecisionContext context = winner.decide(Decision::getContext);
+    Decision decision =
+        new Decision(
+            winner.getState(),
+            new DecisionContext(
+                context.namespaceId(),
+                context.namespaceName(),
+                context.workflowId(),
+                context.transitionId(),
+                context.formatVersion(),
+                context.nowMillis() + elapsedMillis,
+                context.random(),
+                context.limits(),
+                context.settings(),
+                context.searchAttributeValidator()));
+
+    SalvageHandler.salvageSteps(
+        decision,
+        new SalvageHandler.LostSteps(
+            Map.of(step.getReceipt().getStepKey(), step), /* areUnused= */ false),
+        signalId);
+
+    assertThat(decision.getRun().getActivitiesList()).hasSize(elapsedMillis < 60_000 ? 1 : 0);
   }
 
   @Test

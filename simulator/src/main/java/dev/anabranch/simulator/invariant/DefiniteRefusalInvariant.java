@@ -20,6 +20,11 @@ import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 final class DefiniteRefusalInvariant implements Invariant {
   private final ListMultimap<String, StoredTransition> transitionsByInputId =
       MultimapBuilder.hashKeys().arrayListValues().build();
+  private final RelayLog relays;
+
+  DefiniteRefusalInvariant(RelayLog relays) {
+    this.relays = relays;
+  }
 
   @Override
   public void observeTransition(StoredTransition transition) {
@@ -40,7 +45,9 @@ final class DefiniteRefusalInvariant implements Invariant {
         transitionsByInputId.get(InputIds.forSignal(signal.getRequestId()))) {
       verify(
           !transition.wasStoredBefore(call.site(), call.startNanos())
-              || (error.getCode() == Code.NOT_FOUND && isUnknownToWinner(transition, call)),
+              || (error.getCode() == Code.NOT_FOUND
+                  && relays.hasRelayedFailure(call)
+                  && isUnknownToWinner(transition, call)),
           "%s refused the signal %s, which it stores in %s: %s",
           call.site(),
           signal.getRequestId(),

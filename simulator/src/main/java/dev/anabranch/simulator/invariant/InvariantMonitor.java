@@ -63,7 +63,7 @@ public final class InvariantMonitor implements WorkerListener {
             new SignalDeliveryInvariant(),
             dispatchInvariant,
             new SingleActiveSiteInvariant(ledger, relays, new ActivationLog(scheduler), sites),
-            new DefiniteRefusalInvariant(),
+            new DefiniteRefusalInvariant(relays),
             new SingleEffectInvariant(),
             new ConfirmedMessageInvariant(),
             new LostOperationInvariant(),

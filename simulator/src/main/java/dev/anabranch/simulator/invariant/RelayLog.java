@@ -25,12 +25,14 @@ import java.util.Map;
 final class RelayLog {
   private static final byte REQUEST_KIND = 1;
   private static final byte RESPONSE_KIND = 2;
+  private static final byte FAILURE_KIND = 3;
   private static final int REQUEST_HEADER_BYTES = 17;
   private static final int RESPONSE_HEADER_BYTES = 9;
 
   private final Map<PeerCall, ByteString> requestsByCall = new HashMap<>();
   private final ListMultimap<ClientRequest, Answer> answers =
       MultimapBuilder.hashKeys().arrayListValues().build();
+  private final Map<ClientRequest, Long> lastFailureNanosByRequest = new HashMap<>();
 
   private record PeerCall(NodeId caller, NodeId callee, long callId) {}
 
@@ -49,16 +51,24 @@ final class RelayLog {
         long callId = readCallId(frame, REQUEST_HEADER_BYTES);
         requestsByCall.put(new PeerCall(route.source(), route.target(), callId), call.getRequest());
       }
-    } else if (frame.byteAt(0) == RESPONSE_KIND) {
+    } else if (frame.byteAt(0) == RESPONSE_KIND || frame.byteAt(0) == FAILURE_KIND) {
       long callId = readCallId(frame, RESPONSE_HEADER_BYTES);
       ByteString request =
           requestsByCall.remove(new PeerCall(route.target(), route.source(), callId));
-      if (request != null && hasResponse(frame.substring(RESPONSE_HEADER_BYTES))) {
+      if (request != null && frame.byteAt(0) == FAILURE_KIND) {
+        lastFailureNanosByRequest.put(new ClientRequest(route.target().site(), request), nowNanos);
+      } else if (request != null && hasResponse(frame.substring(RESPONSE_HEADER_BYTES))) {
         answers.put(
             new ClientRequest(route.target().site(), request),
             new Answer(route.source().site(), nowNanos));
       }
     }
+  }
+
+  /** Returns whether another site failed an equal request for the call's site during the call. */
+  boolean hasRelayedFailure(CallRecord call) {
+    var request = new ClientRequest(call.site(), call.request().toByteString());
+    return lastFailureNanosByRequest.getOrDefault(request, Long.MIN_VALUE) >= call.startNanos();
   }
 
   /**

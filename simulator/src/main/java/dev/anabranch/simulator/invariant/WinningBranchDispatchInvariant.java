@@ -133,7 +133,10 @@ final class WinningBranchDispatchInvariant implements Invariant {
         start);
   }
 
-  /** Returns whether an earlier call has stored the result, and the answering site has it. */
+  /**
+   * Returns whether an earlier call has stored the result, and the answering site has it and a
+   * winning branch that can still use it.
+   */
   private boolean repeatsStoredResult(
       CallRecord call,
       StoredTransition start,
@@ -149,9 +152,27 @@ final class WinningBranchDispatchInvariant implements Invariant {
                         record ->
                             getCompletion(record).getScheduledEventId()
                                 == token.getScheduledEventId()))
-        .filter(
-            transition -> relays.listAnsweringSites(call).stream().anyMatch(transition::isStoredAt))
-        .anyMatch(transition -> findResult(transition, start, token, request).isPresent());
+        .anyMatch(
+            transition ->
+                findResult(transition, start, token, request).stream()
+                    .anyMatch(result -> canUseResult(call, transition, token, result)));
+  }
+
+  private boolean canUseResult(
+      CallRecord call, StoredTransition transition, TaskToken token, TransitionRecord result) {
+    return relays.listAnsweringSites(call).stream()
+        .filter(transition::isStoredAt)
+        .flatMap(site -> transition.getTree().getTipsSince(site, call.startNanos()).stream())
+        .anyMatch(tip -> !hasPassedStep(tip, token.getRunId(), result.getStep().getStepKey()));
+  }
+
+  /** Returns whether the branch has closed the run, or has an outcome of the step. */
+  private static boolean hasPassedStep(StoredTransition tip, String runId, long stepKey) {
+    RunEvent lastEvent = tip.getRuns().get(runId);
+    return (lastEvent != null && lastEvent.closesRun())
+        || tip.getBranch().stream()
+            .flatMap(transition -> transition.getRecords().stream())
+            .anyMatch(record -> record.hasStep() && record.getStep().getStepKey() == stepKey);
   }
 
   /** Returns the record of the branch of {@code tip} that ends the attempt with the result. */

@@ -44,6 +44,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   void retryOfAStrandedSignalIsNotRefused() {
     checkRetry(
         WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+        Code.OK,
         () -> requests.createSignal(WORKFLOW_ID, "tracking"));
   }
 
@@ -51,6 +52,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   void retryOfAStrandedSignalWithStartIsNotRefused() {
     checkRetry(
         WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+        Code.OK,
         () -> requests.createSignalWithStart(WORKFLOW_ID, createInput(), "tracking"));
   }
 
@@ -58,6 +60,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   void retryOfAStrandedCancellationIsNotRefused() {
     checkRetry(
         WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+        Code.UNAVAILABLE,
         () -> requests.createCancel(WORKFLOW_ID));
   }
 
@@ -65,6 +68,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   void retryOfAStrandedUpdateIsNotRefused() {
     checkRetry(
         WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+        Code.UNAVAILABLE,
         () -> requests.createUpdate(WORKFLOW_ID, "amend"));
   }
 
@@ -72,6 +76,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   void retryOfAStrandedStartIsNotRefused() {
     checkRetry(
         WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+        Code.OK,
         () -> requests.createStart("rival", createInput()));
   }
 
@@ -80,6 +85,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     Iterator<String> workflowIds = List.of(WORKFLOW_ID, "rival").iterator();
     checkRetry(
         WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+        Code.UNAVAILABLE,
         () -> requests.createTerminate(workflowIds.next()));
   }
 
@@ -88,6 +94,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     Iterator<String> scheduleIds = List.of("nightly", "weekly").iterator();
     checkRetry(
         WorkflowServiceGrpc.getCreateScheduleMethod(),
+        Code.UNAVAILABLE,
         () -> requests.createSchedule(scheduleIds.next(), createInput(), Duration.ofDays(1), 1));
   }
 
@@ -328,13 +335,13 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
 
   /** Repeats a stranded request before and after its branch loses, and then sends a new one. */
   private <Q extends Message> void checkRetry(
-      MethodDescriptor<Q, ? extends Message> method, Supplier<Q> requestFactory) {
+      MethodDescriptor<Q, ? extends Message> method, Code firstCode, Supplier<Q> requestFactory) {
     startReplicatedWithWorker(AWAIT_RELEASE);
     east.holdReplication();
     Q request = requestFactory.get();
     // A control operation is stored, but not acknowledged.
     assertThat(scenario.getScheduler().awaitResult(sendAttempt(east, method, request)))
-        .isIn(Code.OK, Code.UNAVAILABLE);
+        .isEqualTo(firstCode);
     west.getClient().failOverByForce();
     scenario.runFor(Duration.ofSeconds(1));
     assertUnavailable(() -> east.getClient().callOnce(method, request));

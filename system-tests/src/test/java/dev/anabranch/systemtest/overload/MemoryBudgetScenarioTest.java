@@ -86,7 +86,7 @@ final class MemoryBudgetScenarioTest {
       scenario.runFor(Duration.ofMillis(90));
 
       assertThat(east.getCounterTotal(PartitionMetrics.DECIDED_TRANSITIONS) - earlierCount)
-          .isBetween(1.0, 16.0);
+          .isEqualTo(16.0);
       scenario.healFaults();
       assertThat(awaitResults(resets)).hasSameSizeAs(executions);
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.simulator.ControlLoad;
+import dev.anabranch.simulator.RelatedWorkflowLoad;
 import dev.anabranch.simulator.Workload;
 import dev.anabranch.simulator.ledger.WorkflowTree;
 import dev.anabranch.simulator.scenario.Scenario;
@@ -30,6 +32,31 @@ final class DeclaredLossSimulationTest {
     scenario.getSites().forEach(SimulatedSite::startWorker);
     Workload workload = new Workload(scenario, Scenario.NAMESPACE, Duration.ofMinutes(1));
     new ControlLoad(scenario, workload).start();
+    forkWorkflows(scenario, workload, ".*-control-\\d+");
+
+    assertThat(scenario.getSite("west").getClient().listRollbacks())
+        .flatExtracting(RollbackRecord::getInputsList)
+        .anyMatch(input -> input.getOutcome() == InputOutcome.INPUT_OUTCOME_DROPPED);
+    scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void orphansGetNoTasksAndLoseNoSignals(long seed) {
+    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withSeed(seed).withNodesPerSite(1));
+    scenario.getSites().forEach(SimulatedSite::startWorker);
+    Workload workload = new Workload(scenario, Scenario.NAMESPACE, Duration.ofMinutes(1));
+    new RelatedWorkflowLoad(scenario, workload, /* hasLongChildren= */ true).start();
+    forkWorkflows(scenario, workload, "[^/]*");
+
+    assertThat(scenario.getSite("west").getClient().listRollbacks())
+        .flatExtracting(RollbackRecord::getInputsList)
+        .anyMatch(RolledBackInput::hasChild);
+    scenario.finish();
+  }
+
+  /** Makes west lose confirmed history, and fork each workflow that matches {@code idPattern}. */
+  private static void forkWorkflows(Scenario scenario, Workload workload, String idPattern) {
     scenario.runFor(PHASE_DURATION);
     DeclaredLoss.holdReplicationTo(scenario, "west");
     scenario.runFor(PHASE_DURATION);
@@ -37,7 +64,7 @@ final class DeclaredLossSimulationTest {
     List<String> workflowIds =
         scenario.getLedger().getTrees().stream()
             .map(WorkflowTree::getWorkflowId)
-            .filter(id -> id.matches(".*-control-\\d+"))
+            .filter(id -> id.matches(idPattern))
             .toList();
     for (String workflowId : workflowIds) {
       Payloads input = scenario.getScripts().registerScript(List.of());
@@ -51,10 +78,5 @@ final class DeclaredLossSimulationTest {
     workload.stop();
 
     DeclaredLoss.returnLostSites(scenario);
-
-    assertThat(scenario.getSite("west").getClient().listRollbacks())
-        .flatExtracting(RollbackRecord::getInputsList)
-        .anyMatch(input -> input.getOutcome() == InputOutcome.INPUT_OUTCOME_DROPPED);
-    scenario.finish();
   }
 }

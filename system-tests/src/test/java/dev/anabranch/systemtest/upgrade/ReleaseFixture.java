@@ -1,5 +1,7 @@
 package dev.anabranch.systemtest.upgrade;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.DropNamespaceRowsRequest;
@@ -75,6 +77,11 @@ abstract class ReleaseFixture {
 
   void startSites(String dataDirectoryName, Function<String, ServerOptions> optionsOfSite)
       throws IOException {
+    int backupCount =
+        (int)
+            reports.sites().stream()
+                .filter(site -> optionsOfSite.apply(site).backupDirectory() != null)
+                .count();
     for (String site : reports.sites()) {
       NodeConfig config =
           new NodeConfigBuilder(
@@ -94,7 +101,9 @@ abstract class ReleaseFixture {
               .setValue("resources.log-segment-size", "1MiB")
               .build();
       servers.add(ServerProcess.start(config, optionsOfSite.apply(site)));
-      servers.getLast().initSite().join();
+      if (backupCount > 0) {
+        servers.getLast().initSite().join();
+      }
       clients.put(
           site,
           new SiteClient(
@@ -109,7 +118,10 @@ abstract class ReleaseFixture {
                   == FormatVersions.CURRENT);
     }
     SiteClient client = getClient(reports.waitForActiveSite(reports.sites()));
-    for (String site : client.describeNamespace().getNamespace().getExcludedSitesList()) {
+    List<String> excludedSites = client.describeNamespace().getNamespace().getExcludedSitesList();
+    // A restore keeps the rows of one site.
+    assertThat(excludedSites).hasSize(Math.max(0, backupCount - 1));
+    for (String site : excludedSites) {
       refilledSites.add(site);
       client
           .getAdminService()
