@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <ol>
  *   <li>Record each replica's applied entry.
- *   <li>Flush the store, which makes those entries redundant for recovery.
+ *   <li>Sync the page files and flush the store, which makes those entries redundant for recovery.
  *   <li>Let each replica write its hard state again and forget the entries that it can.
  *   <li>Sync the log, then delete the segments that no replica needs.
  * </ol>
@@ -74,6 +74,7 @@ final class Checkpointer {
     }
     CompletableFuture<Integer> firstSegment =
         CompletableFuture.allOf(progressByLoop.toArray(CompletableFuture[]::new))
+            .thenCompose(_ -> host.pageStore().syncPages())
             .thenCompose(_ -> host.storeFlusher().flushStore())
             .thenApply(_ -> lastSegment);
     for (int index = 0; index < replicaLoops.size(); index++) {

@@ -37,7 +37,7 @@ public record GroupId(GroupKind kind, int index) implements Comparable<GroupId> 
   }
 
   /** Returns the 16-bit number that names the group in keys, log records and messages. */
-  int getNumber() {
+  public int getNumber() {
     return switch (kind) {
       case SITE_METADATA -> SITE_METADATA_NUMBER;
       case GLOBAL_METADATA -> GLOBAL_METADATA_NUMBER;

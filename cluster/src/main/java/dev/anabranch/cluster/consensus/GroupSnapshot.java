@@ -5,7 +5,7 @@ import dev.anabranch.protocol.consensus.StateChunk;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A group's rows at one index. Thread-safe.
+ * A group's rows and pages at one index. Thread-safe.
  *
  * <p>From its opening until {@link #resumeGroup}, the leader applies and acknowledges nothing. If
  * the snapshots of several groups are all opened before any is resumed, and all resume, then none
@@ -20,7 +20,7 @@ public interface GroupSnapshot extends AutoCloseable {
    */
   CompletableFuture<Void> resumeGroup();
 
-  /** Reads about a megabyte of rows, from {@code startKey} on. */
+  /** Reads about a megabyte from {@code startKey} on. The chunks of pages follow those of rows. */
   CompletableFuture<StateChunk> readChunk(ByteString startKey);
 
   @Override

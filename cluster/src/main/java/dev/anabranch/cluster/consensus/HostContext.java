@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.consensus;
 
 import dev.anabranch.cluster.consensus.witness.DiskWitness;
+import dev.anabranch.cluster.pages.PageStore;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.transport.Transport;
@@ -11,6 +12,7 @@ record HostContext(
     NodeRuntime runtime,
     WriteAheadLog writeAheadLog,
     KeyValueStore store,
+    PageStore pageStore,
     Transport transport,
     StoreFlusher storeFlusher,
     TransferPacer transferPacer,

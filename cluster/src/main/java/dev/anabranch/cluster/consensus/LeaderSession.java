@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.consensus;
 
+import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.pages.PageWriter;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
@@ -18,7 +20,7 @@ import java.util.function.Function;
  * <p>Call every method on {@link #getLoop}. Futures complete there, and fail with {@code
  * UNAVAILABLE} once the session has closed. Writes to a closed session are discarded.
  */
-public interface LeaderSession extends KeyValueWriter {
+public interface LeaderSession extends KeyValueWriter, PageWriter {
   GroupId getGroupId();
 
   /** Returns a number that is greater than that of every earlier session of the group. */
@@ -55,14 +57,17 @@ public interface LeaderSession extends KeyValueWriter {
    */
   CompletableFuture<Void> confirmLeadership();
 
-  /** Runs {@code query} off the loop, on a snapshot that has all writes committed by now. */
-  <T> CompletableFuture<T> read(Function<KeyValueReader, T> query);
+  /**
+   * Runs {@code query} off the loop, on a snapshot that has all writes committed by now. If it
+   * finds corrupt pages, it runs again after their repair.
+   */
+  <T> CompletableFuture<T> read(Function<? super GroupReader, T> query);
 
   /**
    * Like {@link #read}, for a query that can take many milliseconds. Each loop runs one such query
    * at a time, so that they cannot occupy all the threads that short reads need.
    */
-  <T> CompletableFuture<T> readBulk(Function<KeyValueReader, T> query);
+  <T> CompletableFuture<T> readBulk(Function<? super GroupReader, T> query);
 
   /** Like {@link #read}, on the threads for the lists and counts of clients. */
   <T> CompletableFuture<T> readScan(Function<KeyValueReader, T> query);

@@ -5,10 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.witness.DiskWitness;
+import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.pages.PageStore;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.Disk;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMessageType;
@@ -17,6 +18,8 @@ import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.consensus.ChunkRequest;
+import dev.anabranch.protocol.consensus.PageChunk;
+import dev.anabranch.protocol.consensus.PageRequest;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.RaftMessageBatch;
 import dev.anabranch.protocol.consensus.StateChunk;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The {@link ReplicaHost} of a node. It passes each call and message to the group's loop. */
 public final class LocalReplicaHost implements ReplicaHost {
@@ -44,15 +48,16 @@ public final class LocalReplicaHost implements ReplicaHost {
   /** The control loop, then the data loops. Empty until {@link #start}. */
   private volatile List<ReplicaLoop> replicaLoops = List.of();
 
-  private LocalReplicaHost(HostContext host, DiskRecovery recovery) {
+  private LocalReplicaHost(
+      HostContext host, List<RecoveredReplica> replicas, boolean hasFoundCorruptLog) {
     this.host = host;
-    hasFoundCorruptLog = recovery.hasLostRecords();
-    recoveredReplicas = recovery.replicas();
+    this.hasFoundCorruptLog = hasFoundCorruptLog;
+    recoveredReplicas = replicas;
   }
 
   /**
    * Recovers the node's replicas. It blocks while it reads the write-ahead log. The host owns the
-   * directory {@code wal} of {@code disk} and every key of {@code store}.
+   * directories {@code wal} and {@code pages} of {@code disk} and every key of {@code store}.
    */
   public static ReplicaHost open(
       NodeRuntime runtime,
@@ -66,12 +71,19 @@ public final class LocalReplicaHost implements ReplicaHost {
     var writeAheadLog =
         WriteAheadLog.open(
             runtime, disk, options.segmentBytes(), recovery.scan(), options.unreplicated());
+    PageStore pageStore = PageStore.open(runtime, disk);
+    List<RecoveredReplica> replicas = new ArrayList<>();
+    for (RecoveredReplica replica : recovery.replicas()) {
+      replicas.add(PageRecovery.recoverPages(replica, writeAheadLog, pageStore));
+    }
+    pageStore.finishReplay(writeAheadLog::getDurablePosition);
     boolean isDiskSuspect = options.restored() || recovery.hasLostRecords();
     var host =
         new HostContext(
             runtime,
             writeAheadLog,
             store,
+            pageStore,
             transport,
             new StoreFlusher(runtime, store),
             new TransferPacer(runtime.getClock(), options.transferBytesPerSecond()),
@@ -84,7 +96,7 @@ public final class LocalReplicaHost implements ReplicaHost {
                 options.trustsDisks()),
             new FoundingFilter(transport.getLocalNode().site()),
             options);
-    return new LocalReplicaHost(host, recovery);
+    return new LocalReplicaHost(host, replicas, recovery.hasLostRecords());
   }
 
   @Override
@@ -103,6 +115,7 @@ public final class LocalReplicaHost implements ReplicaHost {
     host.transport().subscribe(PARTITION_MESSAGES, this::dispatchMessages);
     host.transport().addDisconnectListener(this::dispatchDisconnect);
     host.transport().register(StateTransfer.FETCH_CHUNK, (_, request) -> readChunk(request));
+    host.transport().register(PageFetch.FETCH_PAGES, (_, request) -> readPages(request));
     host.witness().start(new WitnessedReplicas(replicaLoops));
     new Checkpointer(host, replicaLoops).start();
   }
@@ -203,16 +216,22 @@ public final class LocalReplicaHost implements ReplicaHost {
 
   @Override
   public <T> CompletableFuture<T> readLocalReplica(
-      GroupId group, Function<KeyValueReader, T> query) {
+      GroupId group, Function<? super GroupReader, T> query) {
     return callReplica(
-        group, replica -> replica.runQuery(rows -> rows.readCompleteSnapshot(query)));
+        group,
+        replica ->
+            replica
+                .getPageRepair()
+                .runWithRepair(() -> replica.runQuery(rows -> rows.readCompleteSnapshot(query))));
   }
 
   @Override
   public CompletableFuture<GroupSnapshot> openSnapshot(GroupId group) {
     return callReplica(
         group,
-        replica -> CompletableFuture.completedFuture(new ReplicaSnapshot(replica, host.store())));
+        replica ->
+            CompletableFuture.completedFuture(
+                new ReplicaSnapshot(replica, host.store(), host.pageStore())));
   }
 
   @Override
@@ -235,7 +254,9 @@ public final class LocalReplicaHost implements ReplicaHost {
 
   @Override
   public void close() {
-    host.writeAheadLog().close();
+    try (PageStore _ = host.pageStore()) {
+      host.writeAheadLog().close();
+    }
   }
 
   private ReplicaLoop getReplicaLoop(GroupId group) {
@@ -251,12 +272,29 @@ public final class LocalReplicaHost implements ReplicaHost {
   }
 
   private CompletableFuture<StateChunk> readChunk(ChunkRequest request) {
-    if (!GroupId.isValidNumber(request.getGroup())) {
-      throw new ApiException(Code.INVALID_ARGUMENT, "invalid group number " + request.getGroup());
-    }
     return callReplica(
-        GroupId.fromNumber(request.getGroup()),
+        parseGroup(request.getGroup()),
         replica -> replica.runQuery(rows -> rows.readChunk(request)));
+  }
+
+  /** Only a leader repairs its pages for a peer, so that two repairs cannot wait for each other. */
+  private CompletableFuture<PageChunk> readPages(PageRequest request) {
+    return callReplica(
+        parseGroup(request.getGroup()),
+        replica -> {
+          Supplier<CompletableFuture<PageChunk>> query =
+              () -> replica.runQuery(rows -> rows.readPageChunk(request));
+          return replica.isLeader()
+              ? replica.getPageRepair().runWithRepair(query)
+              : query.get().exceptionally(PageRepair::refuseCorruptPages);
+        });
+  }
+
+  private static GroupId parseGroup(int groupNumber) {
+    if (!GroupId.isValidNumber(groupNumber)) {
+      throw new ApiException(Code.INVALID_ARGUMENT, "invalid group number " + groupNumber);
+    }
+    return GroupId.fromNumber(groupNumber);
   }
 
   private void dispatchMessages(NodeId source, RaftMessageBatch batch) {

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import com.google.common.primitives.ImmutableLongArray;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.consensus.AppliedState;
@@ -39,6 +40,7 @@ final class LogReplay {
   }
 
   RecoveredReplica joinRows(AppliedState applied) {
+    ImmutableLongArray pagePositions = PageRecovery.findReplayPositions(hardState, index, applied);
     long baseIndex = index.getBaseIndex();
     if (index.getTerm(baseIndex) == UNKNOWN_TERM) {
       if (baseIndex == applied.getIndex()) {
@@ -52,7 +54,7 @@ final class LogReplay {
       hardState = hardState.toBuilder().setTerm(applied.getTerm()).clearVotedFor().build();
     }
     boolean isLogUsable = index.containsEntry(applied.getIndex(), applied.getTerm());
-    return new RecoveredReplica(group, hardState, index, applied, isLogUsable);
+    return new RecoveredReplica(group, hardState, index, applied, isLogUsable, pagePositions);
   }
 
   private void replayEntry(long position, LogEntry entry) {

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.consensus.raft.RaftContext;
 import dev.anabranch.cluster.consensus.raft.RaftReplica;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
@@ -16,6 +17,7 @@ import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.HardState;
 import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.RaftMessage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final Duration APPLY_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final GroupId group;
   private final HostContext host;
@@ -41,6 +44,8 @@ final class Replica {
   private final ReplicaLog log;
   private final ReplicaRows rows;
   private final @Nullable GlobalLineage lineage;
+  private final PageRepair pageRepair;
+  private final PageScrubber scrubber;
   private final LogTruncator truncator;
   private final EntryApplier applier;
   private final StateTransfer transfer;
@@ -58,7 +63,6 @@ final class Replica {
     this.host = host;
     this.replicaLoop = replicaLoop;
     group = recovered.group();
-    rows = new ReplicaRows(host.store(), group, recovered.applied());
     var loader =
         new EntryLoader(
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
@@ -69,6 +73,15 @@ final class Replica {
             loader,
             host.witness()::isDiskStalled,
             host.options().acceptsDataLoss());
+    rows =
+        new ReplicaRows(
+            host.store(),
+            host.pageStore().getGroupPages(group.getNumber()),
+            log,
+            group,
+            recovered.applied());
+    pageRepair = new PageRepair(host, this, rows);
+    scrubber = new PageScrubber(this, rows.getPages(), host.runtime().getRandom());
     recovered.reconcileDisk(log, rows);
     lineage = group.equals(GroupId.GLOBAL_METADATA) ? new GlobalLineage(host, log) : null;
     truncator = new LogTruncator(log);
@@ -127,6 +140,9 @@ final class Replica {
     sessions.handleTick();
     applier.handleTick(tickNumber);
     log.handleTick();
+    if (!isCatchingUp()) {
+      scrubber.handleTick(tickNumber);
+    }
     stallDetector.handleTick(
         replicatedLog.canPropose(), replicatedLog.getCommitIndex(), log.getLastIndex());
     publishStatus();
@@ -162,12 +178,14 @@ final class Replica {
     replicatedLog.advanceCommit();
     boolean isFollowing = replicatedLog.isFollowing() && transfer.isComplete();
     return !transfer.isApplyPaused()
+        && !(rows.getApplied().hasLastPageWrite() && host.pageStore().isBacklogged())
         && applier.collectEntries(
             replicatedLog.getCommitIndex(), isFollowing, replicaLoop::takeFollowerBatch);
   }
 
   /** Follows the write of the applier's entries to the store. */
   void reportApplied() {
+    rows.getPages().publishWrites();
     sessions.handleApplied(getAppliedIndex());
     // The end of a batch may commit only once this replica's copy is complete.
     long applicableIndex = replicatedLog.getCommitIndex() - applier.getFragmentCount();
@@ -260,6 +278,10 @@ final class Replica {
     return host.options().getMaxEntryBytes();
   }
 
+  PageRepair getPageRepair() {
+    return pageRepair;
+  }
+
   EntryApplier getApplier() {
     return applier;
   }
@@ -312,9 +334,16 @@ final class Replica {
   /** Returns the oldest segment that the replica needs after {@link LogTruncator#truncateLog}. */
   int truncateLog(EntryId flushed, LogTruncator.Checkpoint checkpoint) {
     requestCycle();
-    return isClosed
-        ? Integer.MAX_VALUE
-        : truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), checkpoint);
+    if (isClosed) {
+      return Integer.MAX_VALUE;
+    }
+    // A transfer that began after the checkpoint has a later base, and has deleted those pages.
+    if (flushed.getIndex() >= log.getBaseIndex()) {
+      log.setSyncedPages(
+          Math.max(flushed.getIndex(), log.getHardState().getPagesSyncedIndex()),
+          rows.getPages().getSyncedPageCount());
+    }
+    return truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), checkpoint);
   }
 
   /** Stops this replica. Returns the state of the empty one that takes its place. */
@@ -327,7 +356,23 @@ final class Replica {
     if (!keepsVoteFloor) {
       dropped.clearVoteFloor().clearAdmissionFloor();
     }
-    return new RecoveredReplica(group, dropped.build(), new EntryIndex(), rows.getApplied(), false);
+    return new RecoveredReplica(
+        group, dropped.build(), new EntryIndex(), rows.getApplied(), false, null);
+  }
+
+  /** Completes once the replica has applied the entries that it knows to be committed now. */
+  CompletableFuture<Void> awaitApply() {
+    return awaitApply(replicatedLog.getCommitIndex());
+  }
+
+  private CompletableFuture<Void> awaitApply(long index) {
+    return isClosed || getAppliedIndex() + applier.getFragmentCount() >= index
+        ? CompletableFuture.completedFuture(null)
+        : Futures.awaitDelay(getLoop(), APPLY_POLL_INTERVAL).thenCompose(_ -> awaitApply(index));
+  }
+
+  boolean isLeader() {
+    return replicatedLog.canPropose();
   }
 
   boolean isDropped() {

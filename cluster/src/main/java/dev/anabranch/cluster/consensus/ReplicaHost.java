@@ -1,7 +1,7 @@
 package dev.anabranch.cluster.consensus;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.EventLoop;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -82,7 +82,7 @@ public interface ReplicaHost extends AutoCloseable {
   Duration getSyncLatency();
 
   /** Runs {@code query} off the loop on the local replica's committed rows, which can be stale. */
-  <T> CompletableFuture<T> readLocalReplica(GroupId group, Function<KeyValueReader, T> query);
+  <T> CompletableFuture<T> readLocalReplica(GroupId group, Function<? super GroupReader, T> query);
 
   /** Opens a snapshot of a group that this node leads, and pauses the group for up to a second. */
   CompletableFuture<GroupSnapshot> openSnapshot(GroupId group);

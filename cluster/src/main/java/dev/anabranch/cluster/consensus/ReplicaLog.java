@@ -180,6 +180,25 @@ final class ReplicaLog implements RaftStorage {
     loader.discardResults();
   }
 
+  long getEntryPosition(long entryIndex) {
+    return index.getPosition(entryIndex);
+  }
+
+  long getLastPosition() {
+    return lastPosition;
+  }
+
+  /** Takes effect with the next record of the hard state. */
+  void setSyncedPages(long entryIndex, long pageCount) {
+    hardState =
+        hardState.toBuilder().setPagesSyncedIndex(entryIndex).setSyncedPageCount(pageCount).build();
+  }
+
+  void saveSyncedPages(long entryIndex, long pageCount) {
+    setSyncedPages(entryIndex, pageCount);
+    saveHardState(hardState);
+  }
+
   HardState getHardState() {
     return hardState;
   }

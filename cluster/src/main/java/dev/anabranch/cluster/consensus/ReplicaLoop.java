@@ -185,6 +185,7 @@ final class ReplicaLoop {
         ReplicatedLog.TICK_INTERVAL,
         () -> {
           tickNumber++;
+          host.pageStore().handleTick();
           replicas.values().forEach(replica -> replica.handleTick(tickNumber));
           scheduleTick();
         });

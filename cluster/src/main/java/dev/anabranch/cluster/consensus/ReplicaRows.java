@@ -7,6 +7,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.raft.EntryIds;
+import dev.anabranch.cluster.pages.GroupPages;
+import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.pages.PageReader;
+import dev.anabranch.cluster.pages.PageWrite;
+import dev.anabranch.cluster.pages.PageWriter;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.KeyValueWriter;
@@ -16,6 +21,8 @@ import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.ChunkRequest;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.LogEntry;
+import dev.anabranch.protocol.consensus.PageChunk;
+import dev.anabranch.protocol.consensus.PageRequest;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.protocol.consensus.TransferProgress;
 import java.io.UncheckedIOException;
@@ -25,11 +32,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * One replica's rows in the node's store: the state machine of its group. Every change is written
- * in the same batch as the {@link AppliedState} that describes it.
+ * One replica's rows in the node's store, and its pages: the state machine of its group. Every
+ * change is written in the same batch as the {@link AppliedState} that describes it.
  */
 final class ReplicaRows {
   private static final long MAX_LISTED_VALUE_BYTES = 16 << 20;
@@ -39,9 +47,15 @@ final class ReplicaRows {
   private final KeyValueStore store;
   private final KeySpace keySpace;
   private final byte[] appliedStateKey;
+  private final GroupPages pages;
+  private final ReplicaLog log;
+  private final List<PageWriter> pageListeners = new ArrayList<>();
   private AppliedState applied;
 
-  ReplicaRows(KeyValueStore store, GroupId group, AppliedState applied) {
+  ReplicaRows(
+      KeyValueStore store, GroupPages pages, ReplicaLog log, GroupId group, AppliedState applied) {
+    this.pages = pages;
+    this.log = log;
     this.store = store;
     this.applied = applied;
     keySpace = new KeySpace(group.getNumber());
@@ -83,7 +97,8 @@ final class ReplicaRows {
       } else if (!entry.hasWrites()) {
         UnknownKinds.checkKindAbsent(entry);
       } else {
-        WriteBatch.replayWrites(entry.getWrites(), rows);
+        WriteBatch.replayWrites(
+            entry.getWrites(), rows, write -> applyPageWrite(write, entry, next));
       }
       if (entry.getRestartId() != 0) {
         next.setRestartId(entry.getRestartId());
@@ -94,13 +109,57 @@ final class ReplicaRows {
     saveApplied(next.build(), batch);
   }
 
-  /** Deletes all rows and continues from {@code next}. */
+  private void applyPageWrite(PageWrite write, LogEntry entry, AppliedState.Builder next) {
+    pages.queueWrite(write, entry.getIndex(), log.getEntryPosition(entry.getIndex()));
+    next.setLastPageWrite(EntryIds.create(entry.getTerm(), entry.getIndex()));
+    for (PageWriter listener : pageListeners) {
+      listener.addPageWrite(write);
+    }
+  }
+
+  GroupPages getPages() {
+    return pages;
+  }
+
+  /**
+   * Reports the page writes of later entries, until the listener's removal or {@link #resetRows}.
+   */
+  void addPageListener(PageWriter listener) {
+    pageListeners.add(listener);
+  }
+
+  boolean hasPageListener(PageWriter listener) {
+    return pageListeners.contains(listener);
+  }
+
+  void removePageListener(PageWriter listener) {
+    pageListeners.remove(listener);
+  }
+
+  void queueCopiedPage(PageWrite write) {
+    pages.queueWrite(write, applied.getLastPageWrite().getIndex(), 0);
+  }
+
+  /** Makes the state incomplete until the pages have been copied. */
+  void markPagesLost() {
+    if (!applied.hasTransfer()) {
+      TransferProgress.Builder progress = TransferProgress.newBuilder().setCopied(true);
+      store.write(batch -> saveApplied(applied.toBuilder().setTransfer(progress).build(), batch));
+    }
+  }
+
+  /**
+   * Deletes all rows and pages, and continues from {@code next}. Follows {@link
+   * ReplicaLog#discardEntries}.
+   */
   void resetRows(AppliedState next) {
     store.write(
         batch -> {
           keySpace.deleteAllRows(batch);
           saveApplied(next, batch);
         });
+    pageListeners.clear();
+    pages.queueDeletion(log.getLastPosition());
   }
 
   /** Runs {@code query} on a snapshot. It blocks, and any thread can call it. */
@@ -110,11 +169,53 @@ final class ReplicaRows {
     }
   }
 
-  /** Like {@link #readSnapshot}, but fails with {@code UNAVAILABLE} unless the rows are a state. */
-  <T> T readCompleteSnapshot(Function<KeyValueReader, T> query) {
-    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      readCompleteState(snapshot);
-      return query.apply(keySpace.createReader(snapshot));
+  /** Like {@link #readSnapshot}. Later writes of pages stay in memory until it returns. */
+  <T> T readWithPages(Function<? super GroupReader, T> query) {
+    return readPinned((_, reader) -> query.apply(reader));
+  }
+
+  /**
+   * Like {@link #readWithPages}, but fails with {@code UNAVAILABLE} unless the rows are a state.
+   */
+  <T> T readCompleteSnapshot(Function<? super GroupReader, T> query) {
+    return readPinned(
+        (snapshot, reader) -> {
+          readCompleteState(snapshot);
+          return query.apply(reader);
+        });
+  }
+
+  /** Reads pages for a {@link PageFetch}. It blocks, and any thread can call it. */
+  PageChunk readPageChunk(PageRequest request) {
+    long firstPageIndex = request.getFirstPageIndex();
+    int pageCount = Math.clamp(request.getPageCount(), 1, PageFetch.MAX_PAGE_COUNT);
+    return readPinned(
+        (snapshot, reader) -> {
+          long appliedIndex = readCompleteState(snapshot).getIndex();
+          if (appliedIndex < request.getRequiredIndex()) {
+            throw new ApiException(
+                Code.UNAVAILABLE, "this node has not applied entry " + request.getRequiredIndex());
+          }
+          return PageChunk.newBuilder()
+              .setTotalPageCount(pages.getPageCount())
+              .setWrites(
+                  PageFetch.encodePages(
+                      firstPageIndex, reader.readPages(firstPageIndex, pageCount)))
+              .build();
+        });
+  }
+
+  GroupReader createReader(KeyValueReader snapshot, PageReader pageReader) {
+    return GroupReader.combineReaders(keySpace.createReader(snapshot), pageReader);
+  }
+
+  /** {@code query} receives the snapshot of the whole store, and this group's part of it. */
+  private <T> T readPinned(BiFunction<KeyValueReader, GroupReader, T> query) {
+    try (GroupPages.Pin pin = pages.openPin();
+        KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      return query.apply(
+          snapshot,
+          createReader(snapshot, pin.createReader(() -> readCompleteState(snapshot).getIndex())));
     }
   }
 
@@ -183,8 +284,15 @@ final class ReplicaRows {
             .setNewestChunkEntry(newestEntry);
     store.write(
         batch -> {
-          WriteBatch.replayWrites(chunk.getWrites(), keySpace.createWriter(batch));
-          saveApplied(applied.toBuilder().setTransfer(progress).build(), batch);
+          AppliedState.Builder next = applied.toBuilder().setTransfer(progress);
+          WriteBatch.replayWrites(
+              chunk.getWrites(),
+              keySpace.createWriter(batch),
+              write -> {
+                queueCopiedPage(write);
+                next.setLastPageWrite(chunk.getAppliedEntry());
+              });
+          saveApplied(next.build(), batch);
         });
   }
 

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
+import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.pages.PageWrite;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
@@ -102,6 +104,13 @@ final class ReplicaSession implements LeaderSession {
   }
 
   @Override
+  public void addPageWrite(PageWrite write) {
+    if (prepareStaging()) {
+      stagedWrites.addPageWrite(write);
+    }
+  }
+
+  @Override
   public void beforeProposal(Runnable task) {
     if (prepareStaging()) {
       proposalTasks.add(task);
@@ -119,13 +128,19 @@ final class ReplicaSession implements LeaderSession {
   }
 
   @Override
-  public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
-    return failIfClosed(replica.runQuery(rows -> rows.readSnapshot(query)));
+  public <T> CompletableFuture<T> read(Function<? super GroupReader, T> query) {
+    return failIfClosed(
+        replica
+            .getPageRepair()
+            .runWithRepair(() -> replica.runQuery(rows -> rows.readWithPages(query))));
   }
 
   @Override
-  public <T> CompletableFuture<T> readBulk(Function<KeyValueReader, T> query) {
-    return failIfClosed(replica.runBulkQuery(rows -> rows.readSnapshot(query)));
+  public <T> CompletableFuture<T> readBulk(Function<? super GroupReader, T> query) {
+    return failIfClosed(
+        replica
+            .getPageRepair()
+            .runWithRepair(() -> replica.runBulkQuery(rows -> rows.readWithPages(query))));
   }
 
   @Override

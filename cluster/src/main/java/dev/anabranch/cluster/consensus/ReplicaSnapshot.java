@@ -1,10 +1,14 @@
 package dev.anabranch.cluster.consensus;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.pages.PageSnapshot;
+import dev.anabranch.cluster.pages.PageStore;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.StateChunk;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -13,25 +17,33 @@ import java.util.concurrent.CompletableFuture;
 final class ReplicaSnapshot implements GroupSnapshot {
   private static final Duration MAX_PAUSE = Duration.ofSeconds(1);
 
+  /** A chunk of pages starts at this key and a page index. It follows the key of every row. */
+  private static final ByteString PAGE_KEY_PREFIX = ByteString.fromHex("ffffffffffffffff");
+
   private final Replica replica;
+  private final PageSnapshot pages;
   private final LeaderSession session;
   private final KeyValueStore.Snapshot snapshot;
-  private final long appliedIndex;
+  private final EntryId appliedEntry;
   private boolean isPaused = true;
 
   /** Call it on the replica's loop. */
-  ReplicaSnapshot(Replica replica, KeyValueStore store) {
+  ReplicaSnapshot(Replica replica, KeyValueStore store, PageStore pageStore) {
     this.replica = replica;
     session = replica.getSessions().getOpenSession();
     snapshot = store.openSnapshot();
-    appliedIndex = replica.getAppliedEntry().getIndex();
+    appliedEntry = replica.getAppliedEntry();
+    pages =
+        pageStore
+            .getGroupPages(replica.getGroupId().getNumber())
+            .openSnapshot(appliedEntry.getIndex());
     replica.getApplier().pauseApply();
     replica.getLoop().schedule(MAX_PAUSE, this::endPause);
   }
 
   @Override
   public long getAppliedIndex() {
-    return appliedIndex;
+    return appliedEntry.getIndex();
   }
 
   @Override
@@ -41,14 +53,44 @@ final class ReplicaSnapshot implements GroupSnapshot {
 
   @Override
   public CompletableFuture<StateChunk> readChunk(ByteString startKey) {
+    if (startKey.startsWith(PAGE_KEY_PREFIX)) {
+      long firstPageIndex =
+          Longs.fromByteArray(startKey.substring(PAGE_KEY_PREFIX.size()).toByteArray());
+      return replica
+          .getPageRepair()
+          .runWithRepair(() -> replica.runQuery(_ -> readPageChunk(firstPageIndex)));
+    }
     return replica.runQuery(
-        rows -> rows.readChunk(snapshot, startKey, TransferPacer.MAX_CHUNK_BYTES));
+        rows -> {
+          StateChunk chunk = rows.readChunk(snapshot, startKey, TransferPacer.MAX_CHUNK_BYTES);
+          return chunk.getLast() ? continueAtPage(chunk.toBuilder(), 0) : chunk;
+        });
+  }
+
+  private StateChunk readPageChunk(long firstPageIndex) {
+    int pageCount = Math.clamp(pages.getPageCount() - firstPageIndex, 1, PageFetch.MAX_PAGE_COUNT);
+    ByteString writes =
+        PageFetch.encodePages(firstPageIndex, pages.readPages(firstPageIndex, pageCount));
+    return continueAtPage(
+        StateChunk.newBuilder().setAppliedEntry(appliedEntry).setWrites(writes),
+        firstPageIndex + pageCount);
+  }
+
+  private StateChunk continueAtPage(StateChunk.Builder chunk, long pageIndex) {
+    if (pageIndex >= pages.getPageCount()) {
+      return chunk.setLast(true).build();
+    }
+    return chunk
+        .setLast(false)
+        .setNextKey(PAGE_KEY_PREFIX.concat(ByteString.copyFrom(Longs.toByteArray(pageIndex))))
+        .build();
   }
 
   @Override
   public void close() {
     replica.getLoop().execute(this::endPause);
     snapshot.close();
+    pages.close();
   }
 
   private CompletableFuture<Void> confirmPause() {

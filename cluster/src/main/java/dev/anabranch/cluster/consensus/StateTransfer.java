@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The leader therefore holds no snapshot and keeps no log for the transfer. The next key is
  * stored with each chunk, so a transfer survives a change of leader and a restart of either side.
+ * The pages follow the rows, in a {@link PageTransfer}.
  */
 final class StateTransfer implements ReplicatedState {
   static final PeerMethod<ChunkRequest, StateChunk> FETCH_CHUNK =
@@ -64,6 +65,7 @@ final class StateTransfer implements ReplicatedState {
   private long initialAppliedBytes;
   private long copiedBytes;
   private @Nullable InitialState importSource;
+  private @Nullable PageTransfer pageTransfer;
 
   /** Counts transfers, so that the callbacks of an abandoned one do nothing. */
   private long attempt;
@@ -102,7 +104,7 @@ final class StateTransfer implements ReplicatedState {
   public void startTransfer(AppliedState base) {
     LOGGER.info("Copying the state of {} from index {}", replica.getGroupId(), base.getIndex());
     host.runtime().getMeterRegistry().counter("anabranch.consensus.transfers").increment();
-    log.discardEntries(base);
+    discardState(base);
     rows.resetRows(base.toBuilder().setTransfer(TransferProgress.getDefaultInstance()).build());
     // Until the new base is durable, a restart takes the rows for damaged and no witness attests.
     Futures.logUnexpectedFailure(host.storeFlusher().flushStore());
@@ -128,10 +130,20 @@ final class StateTransfer implements ReplicatedState {
 
   /** Makes {@code base} the state, without any rows. It is complete once that is durable. */
   void startWithoutRows(AppliedState base) {
-    log.discardEntries(base);
+    discardState(base);
     rows.resetRows(base);
     attempt++;
     flushRows();
+  }
+
+  private void discardState(AppliedState base) {
+    // A restart that finds the earlier rows must not trust the page file.
+    log.setSyncedPages(0, 0);
+    log.discardEntries(base);
+    if (pageTransfer != null) {
+      pageTransfer.close();
+      pageTransfer = null;
+    }
   }
 
   /** Returns whether applying entries now would make the chunk in flight too old. */
@@ -143,12 +155,27 @@ final class StateTransfer implements ReplicatedState {
   void advanceTransfer(@Nullable NodeId leader, long commitIndex) {
     AppliedState applied = rows.getApplied();
     if (step == Step.READY && importSource != null) {
-      importChunk(importSource, applied);
+      if (!host.pageStore().isBacklogged()) {
+        importChunk(importSource, applied);
+      }
     } else if (step == Step.READY && leader != null && applied.getIndex() >= commitIndex) {
       fetchChunk(leader, applied.getTransfer());
-    } else if (step == Step.REPLAYING && applied.getIndex() >= getNewestEntry().getIndex()) {
+    } else if (step == Step.REPLAYING
+        && copyPages(leader)
+        && applied.getIndex() >= getNewestEntry().getIndex()) {
       flushRows();
     }
+  }
+
+  /** Returns whether no page remains to be copied. An import has its pages in its chunks. */
+  private boolean copyPages(@Nullable NodeId leader) {
+    if (importSource != null || !rows.getApplied().hasLastPageWrite()) {
+      return true;
+    }
+    if (pageTransfer == null) {
+      pageTransfer = new PageTransfer(host, replica, rows);
+    }
+    return pageTransfer.advanceTransfer(leader);
   }
 
   private void fetchChunk(NodeId leader, TransferProgress progress) {
@@ -238,6 +265,22 @@ final class StateTransfer implements ReplicatedState {
   /** The rows are not in the log, so the replica must not count until they are durable. */
   private void flushRows() {
     step = Step.FLUSHING;
+    long syncAttempt = attempt;
+    long syncedIndex = rows.getApplied().getIndex();
+    if (!rows.getApplied().hasLastPageWrite()) {
+      log.saveSyncedPages(syncedIndex, 0);
+      finishTransfer();
+      return;
+    }
+    Runnable recordSync =
+        () -> {
+          log.saveSyncedPages(syncedIndex, rows.getPages().getSyncedPageCount());
+          host.writeAheadLog().sync(() -> runOnLoop(syncAttempt, this::finishTransfer));
+        };
+    Futures.runOnSuccess(host.pageStore().syncPages(), () -> runOnLoop(syncAttempt, recordSync));
+  }
+
+  private void finishTransfer() {
     rows.finishTransfer();
     long flushAttempt = attempt;
     CompletableFuture<Void> flush = host.storeFlusher().flushStore();

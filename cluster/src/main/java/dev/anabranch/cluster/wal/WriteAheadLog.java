@@ -175,6 +175,11 @@ public final class WriteAheadLog implements AutoCloseable {
         archiveExecutor);
   }
 
+  /** Like {@link #readPayloads}, in the calling thread. Call it before any other use of the log. */
+  public List<byte[]> readPayloadsBlocking(long[] positions, long maxBytes) throws IOException {
+    return archive.readPayloads(positions, maxBytes);
+  }
+
   public void deleteSegmentsBefore(int segment) {
     checkArgument(segment <= getLastSegment(), "segment %s is not on the disk yet", segment);
     archiveExecutor.execute(

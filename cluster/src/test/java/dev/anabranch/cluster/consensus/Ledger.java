@@ -1,8 +1,8 @@
 package dev.anabranch.cluster.consensus;
 
 import com.google.common.primitives.Longs;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.simulator.environment.Scheduler;
 import java.nio.ByteBuffer;
@@ -34,6 +34,7 @@ final class Ledger {
   private final SplittableRandom random;
   private final Map<Long, NodeId> leadersByTerm = new HashMap<>();
   private final Map<Long, Long> committedHashes = new HashMap<>();
+  private final Map<Long, Link> parentsByHash = new HashMap<>();
   private final Set<Long> epochs = new HashSet<>();
   private final List<Long> latenciesNanos = new ArrayList<>();
   private Duration writeInterval = Duration.ofMillis(40);
@@ -44,6 +45,7 @@ final class Ledger {
   private NodeId lastWriter;
   private long lastAcknowledgementNanos;
   private long longestPauseNanos;
+  private LedgerPages pages;
 
   Ledger(GroupId group, Scheduler scheduler) {
     this.group = group;
@@ -71,6 +73,40 @@ final class Ledger {
   /** Makes the next link's batch write {@code byteCount} bytes to a row that it then deletes. */
   void padNextLink(int byteCount) {
     paddingBytes = byteCount;
+  }
+
+  /** Makes every link write pages too. Call it before the first link. */
+  void enablePages() {
+    pages = new LedgerPages(this, committedHashes::get);
+  }
+
+  void expectCorruptPage(long pageIndex) {
+    pages.expectCorruptPage(pageIndex);
+  }
+
+  /** Gives up the links after {@code sequence}, as a restore does. No further link may follow. */
+  void rewindSequence(long sequence) {
+    committedSequence = sequence;
+  }
+
+  boolean hasPages() {
+    return pages != null;
+  }
+
+  /** Like {@link #verifyRows}, and checks all pages. */
+  Link verifyState(GroupReader reader) {
+    Link head = verifyRows(reader);
+    if (pages != null) {
+      pages.verifyPages(reader, head.sequence(), LedgerPages.PAGE_COUNT);
+    }
+    return head;
+  }
+
+  /** Checks the pages that links overwrite most often. */
+  Link verifyHotPages(GroupReader reader) {
+    Link head = verifyRows(reader);
+    pages.verifyPages(reader, head.sequence(), LedgerPages.HOT_PAGE_COUNT);
+    return head;
   }
 
   int getSessionCount() {
@@ -113,10 +149,14 @@ final class Ledger {
   }
 
   /** Writes the link after {@code head}, and deletes the one that leaves the window. */
-  Link appendLink(Link head, KeyValueWriter writer) {
+  Link appendLink(Link head, LeaderSession writer) {
     var link = new Link(head.sequence() + 1, 31 * head.hash() + random.nextLong());
+    parentsByHash.put(link.hash(), head);
     byte[] value = Arrays.copyOf(Longs.toByteArray(link.hash()), valueBytes);
     writer.put(Longs.toByteArray(link.sequence()), value);
+    if (pages != null) {
+      writer.addPageWrite(LedgerPages.createWrite(link.hash()));
+    }
     if (paddingBytes > 0) {
       byte[] paddingKey = Longs.toByteArray(Long.MAX_VALUE / 2);
       byte[] padding = new byte[PADDING_VALUE_BYTES];
@@ -187,9 +227,16 @@ final class Ledger {
     }
   }
 
+  /** More than a window of links can commit after a leader's last acknowledgement. */
   private void recordCommitted(Link link) {
-    long hash = committedHashes.computeIfAbsent(link.sequence(), _ -> link.hash());
-    verifyProperty(hash == link.hash(), "two links committed at sequence " + link.sequence());
+    Link next = link;
+    while (next.sequence() > 0 && !committedHashes.containsKey(next.sequence())) {
+      committedHashes.put(next.sequence(), next.hash());
+      next = parentsByHash.get(next.hash());
+    }
+    verifyProperty(
+        committedHashes.getOrDefault(next.sequence(), 0L) == next.hash(),
+        "two links committed at sequence " + next.sequence());
     committedSequence = Math.max(committedSequence, link.sequence());
   }
 }

@@ -26,7 +26,7 @@ final class LedgerWriter {
   void start() {
     ledger.recordSession(session.getEpoch());
     handleResult(
-        session.read(ledger::verifyRows),
+        session.read(ledger::verifyState),
         link -> {
           head = link;
           acknowledgedSequence = link.sequence();
@@ -38,6 +38,9 @@ final class LedgerWriter {
   private void runOperation() {
     if (ledger.isWriting() && ledger.getRandom().nextInt(READ_PERIOD) == 0) {
       verifyLinearizableRead();
+      if (ledger.hasPages() && head.sequence() % READ_PERIOD == 0) {
+        handleResult(session.read(ledger::verifyHotPages), _ -> {});
+      }
     } else if (ledger.isWriting()) {
       writeLink();
     }

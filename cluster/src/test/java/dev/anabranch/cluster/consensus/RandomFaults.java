@@ -147,6 +147,16 @@ final class RandomFaults {
     } else {
       // Not in the last batch, where corruption cannot be told from a torn write.
       String path = disk.getFilePaths().getFirst();
+      if (path.startsWith("pages/")) {
+        long position = random.nextLong(1 + disk.getFileSize(path) / 2);
+        disk.corruptFile(path, position);
+        cluster.getLedgers().forEach(ledger -> ledger.expectCorruptPage(position / 4096));
+        path =
+            disk.getFilePaths().stream()
+                .filter(other -> !other.startsWith("pages/"))
+                .findFirst()
+                .orElseThrow();
+      }
       disk.corruptFile(path, random.nextLong(1 + disk.getFileSize(path) / 2));
     }
   }

@@ -170,7 +170,7 @@ final class ReplicaCluster {
       GroupId group = ledger.getGroup();
       for (NodeId voter : findStatus(ledger.getLastWriter(), group).orElseThrow().voters()) {
         Ledger.Link head =
-            getScheduler().awaitResult(getHost(voter).readLocalReplica(group, ledger::verifyRows));
+            getScheduler().awaitResult(getHost(voter).readLocalReplica(group, ledger::verifyState));
         assertThat(head.sequence())
             .as("last sequence of %s on %s", group, voter)
             .isEqualTo(ledger.getCommittedSequence());

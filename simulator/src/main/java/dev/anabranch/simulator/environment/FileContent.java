@@ -1,8 +1,10 @@
 package dev.anabranch.simulator.environment;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -15,8 +17,17 @@ final class FileContent {
   // Sector arrays are immutable, so copies of a file share them.
   private final Map<Long, byte[]> durableSectors = new HashMap<>();
   private final TreeMap<Long, byte[]> dirtySectors = new TreeMap<>();
+
+  /** The unsynced versions that later writes have replaced, if the device can reorder writes. */
+  private final TreeMap<Long, List<byte[]>> replacedSectors = new TreeMap<>();
+
+  private boolean reordersWrites;
   private long durableSize;
   private long size;
+
+  void enableReordering() {
+    reordersWrites = true;
+  }
 
   long getSize() {
     return size;
@@ -40,7 +51,14 @@ final class FileContent {
       int length = Math.min(SECTOR_BYTES - offset, source.remaining());
       byte[] sector = getSector(cursor / SECTOR_BYTES).clone();
       source.get(sector, offset, length);
-      dirtySectors.put(cursor / SECTOR_BYTES, sector);
+      byte[] replaced =
+          dirtySectors.put(
+              cursor / SECTOR_BYTES, Arrays.equals(sector, ZERO_SECTOR) ? ZERO_SECTOR : sector);
+      if (reordersWrites && replaced != null) {
+        replacedSectors
+            .computeIfAbsent(cursor / SECTOR_BYTES, _ -> new ArrayList<>())
+            .add(replaced);
+      }
       cursor += length;
       size = Math.max(size, cursor);
     }
@@ -56,11 +74,18 @@ final class FileContent {
   void sync() {
     durableSectors.putAll(dirtySectors);
     dirtySectors.clear();
+    replacedSectors.clear();
     durableSize = size;
   }
 
   /** Keeps none, a prefix, a random subset or all of the dirty sectors, and either size. */
   void loseUnsyncedWrites(RandomGenerator random) {
+    replacedSectors.forEach(
+        (sectorIndex, versions) -> {
+          if (random.nextBoolean()) {
+            dirtySectors.put(sectorIndex, versions.get(random.nextInt(versions.size())));
+          }
+        });
     if (random.nextBoolean()) {
       int keptCount = random.nextInt(dirtySectors.size() + 1);
       while (dirtySectors.size() > keptCount) {

@@ -22,6 +22,14 @@ final class VirtualFileSystem implements Disk {
     return new OpenFile(disk.getFileTable(process).openFile(path));
   }
 
+  /** After a power cut, each sector has any of its versions since the last sync. */
+  @Override
+  public DiskFile openUncachedFile(String path) {
+    FileContent content = disk.getFileTable(process).openFile(path);
+    content.enableReordering();
+    return new OpenFile(content);
+  }
+
   @Override
   public boolean isFull() {
     return disk.hasOnlyReserve();

@@ -79,7 +79,7 @@ final class FinalStateReader {
         client.listRollbacks(),
         client.listRepeatedSteps().getStepsList(),
         listLateSignalIds(client, namespace),
-        awaitSettledStores(scenario, site));
+        awaitSettledStores(scenario, site, description.getPartitionCount()));
   }
 
   private static SetMultimap<String, String> listLateSignalIds(
@@ -100,10 +100,11 @@ final class FinalStateReader {
 
   /** After a timeout, the invariant of replica agreement names the replica that has not settled. */
   private static Map<NodeId, KeyValueReader> awaitSettledStores(
-      Scenario scenario, SimulatedSite site) {
+      Scenario scenario, SimulatedSite site, int partitionCount) {
     scenario.tryWaitUntil(
         Scheduler.DEFAULT_TIMEOUT,
         () -> ReplicaAgreementInvariant.findUnsettledReplica(getStores(site)).isEmpty());
+    PageComparison.comparePages(scenario.getScheduler(), site, partitionCount);
     return getStores(site);
   }
 

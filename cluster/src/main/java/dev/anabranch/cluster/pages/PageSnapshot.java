@@ -1,0 +1,92 @@
+package dev.anabranch.cluster.pages;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A group's pages at one entry, for as long as a backup takes. Before the writer first replaces a
+ * page, it appends the old content to this snapshot's file. Thread-safe.
+ */
+public final class PageSnapshot implements PageReader, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PageSnapshot.class);
+
+  private final GroupPages source;
+  private final PageFile file;
+  private final long entryIndex;
+  private final long pageCount;
+  private final Map<Long, Long> fileIndexesByPage = new ConcurrentHashMap<>();
+  private volatile boolean isClosed;
+
+  PageSnapshot(GroupPages source, PageFile file, long entryIndex, long pageCount) {
+    this.source = source;
+    this.file = file;
+    this.entryIndex = entryIndex;
+    this.pageCount = pageCount;
+  }
+
+  /** Returns an index from which on all pages have only zeros. */
+  public long getPageCount() {
+    return pageCount;
+  }
+
+  /** A page that is not preserved after the read of the source was unchanged during that read. */
+  @Override
+  public byte[] readPages(long firstPageIndex, int readCount) {
+    byte[] pages = new byte[Math.multiplyExact(readCount, PAGE_BYTES)];
+    BitSet corruptPages = source.readPages(firstPageIndex, pages, () -> entryIndex);
+    for (int index = 0; index < readCount; index++) {
+      Long fileIndex = fileIndexesByPage.get(firstPageIndex + index);
+      if (fileIndex != null || firstPageIndex + index >= pageCount) {
+        byte[] page = new byte[PAGE_BYTES];
+        corruptPages.set(index, fileIndex != null && !file.readPages(fileIndex, page).isEmpty());
+        System.arraycopy(page, 0, pages, index * PAGE_BYTES, PAGE_BYTES);
+      }
+    }
+    if (isClosed) {
+      throw new ApiException(Code.ABORTED, "the snapshot of the pages has been closed");
+    }
+    GroupPages.checkIntact(firstPageIndex, corruptPages);
+    return pages;
+  }
+
+  /** Runs on the writer's thread. A failure ends only this snapshot. */
+  void preservePages(Set<Long> pageIndexes) {
+    SortedMap<Long, ByteString> contentByFileIndex = new TreeMap<>();
+    Map<Long, Long> addedIndexes = new HashMap<>();
+    try {
+      for (long pageIndex : pageIndexes) {
+        if (pageIndex < pageCount && !fileIndexesByPage.containsKey(pageIndex)) {
+          long fileIndex = (long) fileIndexesByPage.size() + addedIndexes.size();
+          contentByFileIndex.put(
+              fileIndex, UnsafeByteOperations.unsafeWrap(readPages(pageIndex, 1)));
+          addedIndexes.put(pageIndex, fileIndex);
+        }
+      }
+      file.writePages(contentByFileIndex);
+      fileIndexesByPage.putAll(addedIndexes);
+    } catch (IOException | CorruptPagesException | ApiException exception) {
+      if (!isClosed) {
+        LOGGER.warn("Closing the snapshot of a backup: {}", exception.getMessage());
+        close();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    source.removeSnapshot(this, file);
+  }
+}

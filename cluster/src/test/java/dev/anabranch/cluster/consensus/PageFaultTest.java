@@ -1,0 +1,210 @@
+package dev.anabranch.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.storage.DiskFile;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.consensus.StateChunk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class PageFaultTest {
+  private static final GroupId GROUP = GroupId.forPartition(0);
+  private static final String PAGE_FILE = "pages/" + GROUP.getNumber();
+  private static final String REPAIRED_PAGES = "anabranch.pages.repaired";
+  private static final String WRITTEN_PAGES = "anabranch.pages.written";
+  private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
+
+  private final ReplicaCluster cluster =
+      ReplicaCluster.startCluster(1, ReplicaCluster.SMALL_LOG, NODES, 1);
+  private final Ledger ledger = cluster.getLedger(GROUP);
+
+  @BeforeEach
+  void writePages() {
+    ledger.enablePages();
+    cluster.waitForWrites(300);
+  }
+
+  @Test
+  void newLeaderRepairsTheCorruptPageThatItReads() {
+    NodeId follower = NODES.getLast();
+    stopWrites();
+    cluster.getMachine(follower).getDisk().corruptFile(PAGE_FILE, 10);
+    ledger.expectCorruptPage(0);
+
+    cluster
+        .getScheduler()
+        .awaitResult(cluster.getHost(ledger.getLastWriter()).transferLeadership(GROUP, follower));
+    ledger.setWriting(true);
+    cluster.waitForWrites(10);
+
+    assertThat(cluster.getCounter(follower, REPAIRED_PAGES)).isEqualTo(1);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void scrubberRepairsAFollowerThatNobodyReads() {
+    NodeId follower = NODES.getLast();
+    stopWrites();
+    var disk = cluster.getMachine(follower).getDisk();
+    for (long position = 0; position < disk.getFileSize(PAGE_FILE); position += 10 * 4096) {
+      disk.corruptFile(PAGE_FILE, position);
+    }
+
+    cluster.getScheduler().runFor(Duration.ofMinutes(45));
+
+    assertThat(cluster.getCounter(follower, REPAIRED_PAGES)).isPositive();
+    ledger.setWriting(true);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void delayedCopyReplacesNoPageThatTheLogHasWritten() {
+    NodeId follower = NODES.getLast();
+    cluster.getMachine(follower).killProcess();
+    cluster.getMachine(follower).getDisk().wipe();
+    cluster.waitForWrites(300);
+    cluster
+        .getNetwork()
+        .reorderFrames(route -> route.trafficClass() == TrafficClass.BULK, Duration.ofSeconds(1));
+
+    cluster.startNode(follower);
+    cluster.getScheduler().runFor(Duration.ofSeconds(90));
+    ledger.setWriting(false);
+    cluster.getScheduler().runFor(Duration.ofMinutes(3));
+
+    assertThat(
+            cluster
+                .getScheduler()
+                .awaitResult(cluster.getHost(follower).readLocalReplica(GROUP, ledger::verifyState))
+                .sequence())
+        .isEqualTo(ledger.getCommittedSequence());
+  }
+
+  /** The followers commit the entries. If they lost them, such a page would belong to no state. */
+  @Test
+  void leaderWritesNoPageBeforeItsOwnLogHasTheEntry() {
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    var disk = cluster.getMachine(leader).getDisk();
+    double writtenCount = cluster.getCounter(leader, WRITTEN_PAGES);
+    long sequence = ledger.getCommittedSequence();
+
+    // The sync of the next disk heartbeat takes at least half of this.
+    disk.setSyncLatency(Duration.ofSeconds(2));
+    cluster.getScheduler().runFor(Duration.ofMillis(250));
+    ledger.setWriting(true);
+    cluster.getScheduler().runFor(Duration.ofMillis(740));
+
+    assertThat(ledger.getCommittedSequence()).isGreaterThan(sequence + 5);
+    assertThat(ledger.getLastWriter()).isEqualTo(leader);
+    assertThat(cluster.getCounter(leader, WRITTEN_PAGES)).isEqualTo(writtenCount);
+    disk.setSyncLatency(Duration.ofMillis(1));
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getCounter(leader, WRITTEN_PAGES)).isGreaterThan(writtenCount);
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void followerCopiesThePagesOfATruncatedFile(int pageCount) throws IOException {
+    NodeId follower = NODES.getLast();
+    cluster.waitForWrites(600);
+    var machine = cluster.getMachine(follower);
+    machine.killProcess();
+    try (DiskFile file = machine.startProcess().getDisk().openFile(PAGE_FILE)) {
+      file.truncate(pageCount * 4096L);
+    }
+    machine.killProcess();
+
+    cluster.startNode(follower);
+
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void nodeWithAFullDiskHaltsAndLosesNoPage() {
+    NodeId leader = ledger.getLastWriter();
+    var machine = cluster.getMachine(leader);
+    machine.expectHalts(cause -> String.valueOf(cause).contains("No space left"));
+
+    machine.getDisk().setFull(true);
+    cluster.getScheduler().runUntil("the halt", () -> !machine.isRunning());
+    machine.getDisk().setFull(false);
+    cluster.startNode(leader);
+
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void snapshotKeepsItsPagesDuringLaterWritesAndFoundsAGroup() {
+    stopWrites();
+    long sequence = ledger.getCommittedSequence();
+    var scheduler = cluster.getScheduler();
+    GroupSnapshot snapshot =
+        scheduler.awaitResult(cluster.getHost(ledger.getLastWriter()).openSnapshot(GROUP));
+    scheduler.awaitResult(snapshot.resumeGroup());
+    ledger.setWriting(true);
+    Map<ByteString, StateChunk> chunks = new HashMap<>();
+    for (var chunk = StateChunk.getDefaultInstance(); !chunk.getLast(); ) {
+      cluster.waitForWrites(300);
+      ByteString startKey = chunk.getNextKey();
+      chunk = scheduler.awaitResult(snapshot.readChunk(startKey));
+      chunks.put(startKey, chunk);
+    }
+    snapshot.close();
+    stopWrites();
+    assertThat(cluster.getMachine(ledger.getLastWriter()).getDisk().getFilePaths())
+        .noneMatch(path -> path.contains("snapshot"));
+
+    ledger.clearTerms();
+    ledger.rewindSequence(sequence);
+    NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    for (NodeId node : NODES) {
+      cluster.getMachine(node).getDisk().wipe();
+      cluster.startNode(
+          node,
+          ReplicaCluster.SMALL_LOG.withInitialState(
+              new Backup(snapshot.getAppliedIndex(), chunks)));
+      Futures.logUnexpectedFailure(cluster.getHost(node).createGroup(GROUP, NODES));
+    }
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    for (NodeId node : NODES) {
+      assertThat(
+              scheduler
+                  .awaitResult(cluster.getHost(node).readLocalReplica(GROUP, ledger::verifyState))
+                  .sequence())
+          .isEqualTo(sequence);
+    }
+  }
+
+  private void stopWrites() {
+    ledger.setWriting(false);
+    cluster.getScheduler().runFor(Duration.ofSeconds(4));
+  }
+
+  private record Backup(long appliedIndex, Map<ByteString, StateChunk> chunks)
+      implements InitialState {
+    @Override
+    public OptionalLong findAppliedIndex(GroupId group) {
+      return OptionalLong.of(appliedIndex);
+    }
+
+    @Override
+    public StateChunk readChunk(GroupId group, ByteString startKey) {
+      return chunks.get(startKey);
+    }
+  }
+}
