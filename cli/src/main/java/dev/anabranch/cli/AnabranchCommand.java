@@ -2,6 +2,7 @@ package dev.anabranch.cli;
 
 import dev.anabranch.cli.admin.NamespaceCommand;
 import dev.anabranch.cli.admin.RollbackCommand;
+import dev.anabranch.cli.admin.TaskQueueCommand;
 import dev.anabranch.cli.admin.UpgradeCommand;
 import dev.anabranch.cli.admin.WorkflowCommand;
 import dev.anabranch.cli.backup.BackupCommand;
@@ -75,6 +76,7 @@ public final class AnabranchCommand {
             NamespaceCommand.class,
             RollbackCommand.class,
             WorkflowCommand.class,
+            TaskQueueCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             TimeOperationsCommand.class,

@@ -94,7 +94,8 @@ public final class ActivityApplier {
                 .setStartTransitionId(transitionId)
                 .setStartedTimeMillis(timeMillis)
                 .setWorkerIdentity(started.getIdentity())
-                .setRequestId(started.getRequestId()));
+                .setRequestId(started.getRequestId())
+                .setPermitId(started.getPermitId()));
   }
 
   public static void applyAttemptReleased(RunState.Builder run, ActivityAttemptReleased released) {
@@ -200,7 +201,12 @@ public final class ActivityApplier {
     if (activity.getResetHeartbeat()) {
       activity.clearHeartbeatDetails().clearHeartbeatTimeMillis();
     }
-    activity.clearStartTransitionId().clearRequestId().clearResetAttempts().clearResetHeartbeat();
+    activity
+        .clearStartTransitionId()
+        .clearRequestId()
+        .clearPermitId()
+        .clearResetAttempts()
+        .clearResetHeartbeat();
   }
 
   private static void modifyActivity(

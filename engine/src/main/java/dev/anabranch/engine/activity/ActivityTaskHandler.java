@@ -44,6 +44,12 @@ public final class ActivityTaskHandler {
    */
   public static Optional<PollActivityTaskQueueResponse> startAttempt(
       Decision decision, long scheduledEventId, String identity, String requestId) {
+    return startAttempt(decision, scheduledEventId, identity, requestId, /* permitId= */ 0);
+  }
+
+  /** {@code permitId} names the attempt's slot under a concurrency limit, and is otherwise 0. */
+  public static Optional<PollActivityTaskQueueResponse> startAttempt(
+      Decision decision, long scheduledEventId, String identity, String requestId, long permitId) {
     PendingActivity activity = Activities.findActivity(decision.getRun(), scheduledEventId);
     if (activity == null
         || !Activities.isDispatchable(activity)
@@ -57,7 +63,8 @@ public final class ActivityTaskHandler {
                 ActivityAttemptStarted.newBuilder()
                     .setScheduledEventId(scheduledEventId)
                     .setIdentity(identity)
-                    .setRequestId(requestId)));
+                    .setRequestId(requestId)
+                    .setPermitId(permitId)));
     return Optional.of(ActivityPollResponses.buildResponse(decision, scheduledEventId));
   }
 

@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.TaskQueueSettings;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
@@ -74,6 +75,15 @@ public interface NamespaceDirectory {
     return namespace == null
         ? TaskRouting.getDefaultInstance()
         : namespace.getSettings().getTaskRouting();
+  }
+
+  /** Returns the limits and weights of a task queue. They are empty for an unknown ID. */
+  default TaskQueueSettings getQueueSettings(
+      String namespaceId, String queueName, boolean isActivityQueue) {
+    NamespaceRecord namespace = findById(namespaceId);
+    return namespace == null
+        ? TaskQueueSettings.getDefaultInstance()
+        : TaskQueueLimits.getSettings(namespace.getSettings(), queueName, isActivityQueue);
   }
 
   /** Like {@link #getByName}, and throws {@code FAILED_PRECONDITION} if {@code site} lacks it. */

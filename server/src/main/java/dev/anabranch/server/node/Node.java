@@ -167,7 +167,8 @@ public final class Node implements AutoCloseable {
     membership.setVoterRegistry(failover);
     membership.setRetirementCheck(
         site -> failover.getDirectory().getSnapshot().getSite(site).getRetired());
-    new AdminModule(runtime, membership, failover, config.deployment()).registerCalls(api);
+    new AdminModule(runtime, membership, failover, workflowApi.getMatcher(), config.deployment())
+        .registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
   }
 

@@ -12,6 +12,7 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
+import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.multisite.failover.FailoverClient;
 import dev.anabranch.server.multisite.failover.FailoverModule;
 import dev.anabranch.server.multisite.reconciliation.ReconciliationControl;
@@ -29,10 +30,15 @@ public final class AdminModule {
   private final NamespaceOperations operations;
   private final NamespaceReporter reporter;
   private final RowDropper rowDropper;
+  private final TaskQueueCalls taskQueueCalls;
   private final ReconciliationCalls reconciliationCalls;
 
   public AdminModule(
-      NodeRuntime runtime, Membership membership, FailoverModule failover, String deploymentName) {
+      NodeRuntime runtime,
+      Membership membership,
+      FailoverModule failover,
+      Matcher matcher,
+      String deploymentName) {
     GroupRouter router = membership.getRouter();
     this.topology = membership.getTopology();
     this.membership = membership;
@@ -44,6 +50,7 @@ public final class AdminModule {
             failover.getDirectoryClient(),
             runtime.getRandom(),
             topology.getLocalNode().site());
+    taskQueueCalls = new TaskQueueCalls(operations, matcher, runtime.getClock());
     rowDropper =
         new RowDropper(
             runtime.getControlLoop(), topology, operations, new ReplicationControl(router));
@@ -67,6 +74,7 @@ public final class AdminModule {
     new ClusterCalls(topology, deploymentName).registerCalls(api);
     registerNamespaceAdministration(api);
     reconciliationCalls.registerCalls(api);
+    taskQueueCalls.registerCalls(api);
     new SearchAttributeCalls(operations).registerCalls(api);
   }
 

@@ -13,7 +13,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.versioning.TaskRouting;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.Poll;
 import dev.anabranch.server.leader.matching.PollRequest;
@@ -93,10 +93,12 @@ final class PollCalls {
         getVersionId(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
     WorkflowRouter.requireIdLength("WorkerInstanceKey", request.getWorkerInstanceKey());
     QueueKey queue = resolveQueue(request.getNamespace(), request.getTaskQueue(), false);
+    WorkflowRouter.requireIdLength("NormalName", request.getTaskQueue().getNormalName());
     boolean isSticky = request.getTaskQueue().getKind() == TASK_QUEUE_KIND_STICKY;
     PollRequest poll =
         new PollRequest(
             isSticky ? queue : queue.withVersion(versionId),
+            isSticky ? request.getTaskQueue().getNormalName() : queue.name(),
             versionId,
             request.getIdentity(),
             getCacheKey(request, context),
@@ -113,6 +115,7 @@ final class PollCalls {
         new PollRequest(
             resolveQueue(request.getNamespace(), request.getTaskQueue(), true)
                 .withVersion(versionId),
+            request.getTaskQueue().getName(),
             versionId,
             request.getIdentity(),
             "",
@@ -199,6 +202,7 @@ final class PollCalls {
     String namespaceId = directory.getByName(request.getNamespace()).getId();
     QueueKey stickyQueue = QueueKey.forWorkflowTasks(namespaceId, request.getStickyTaskQueue());
     matcher.endPolls(stickyQueue, request.getIdentity());
+    removePoller(stickyQueue, request);
     List<WorkerHeartbeat> heartbeats =
         request.hasWorkerHeartbeat() ? List.of(request.getWorkerHeartbeat()) : List.of();
     return workers
@@ -206,12 +210,28 @@ final class PollCalls {
         .thenApply(stored -> ShutdownWorkerResponse.getDefaultInstance());
   }
 
+  /** Older SDKs name only the sticky queue, and no types. */
+  private void removePoller(QueueKey stickyQueue, ShutdownWorkerRequest request) {
+    WorkflowRouter.requireIdLength("TaskQueue", request.getTaskQueue());
+    WorkflowRouter.requireIdLength("Identity", request.getIdentity());
+    String name =
+        request.getTaskQueue().isEmpty()
+            ? matcher.getNormalQueueName(stickyQueue)
+            : request.getTaskQueue();
+    for (boolean isActivityQueue : List.of(false, true)) {
+      QueueKey queue = new QueueKey(stickyQueue.namespaceId(), name, isActivityQueue);
+      if (request.getTaskQueueTypesCount() == 0
+          || request.getTaskQueueTypesList().contains(queue.getType())) {
+        matcher.removePoller(queue, request.getIdentity());
+      }
+    }
+  }
+
   private CompletableFuture<DescribeTaskQueueResponse> describeQueue(
       DescribeTaskQueueRequest request, CallContext context) {
     QueueKey queue = resolveQueue(request.getNamespace(), request.getTaskQueue(), false);
-    TaskRouting routing =
-        directory.getByName(request.getNamespace()).getSettings().getTaskRouting();
-    return new QueueDescriber(matcher, clock).describeQueue(queue, routing, request);
+    NamespaceSettings settings = directory.getByName(request.getNamespace()).getSettings();
+    return new QueueDescriber(matcher, clock).describeQueue(queue, settings, request);
   }
 
   private CompletableFuture<ListTaskQueuePartitionsResponse> listQueuePartitions(

@@ -2,31 +2,31 @@ package dev.anabranch.server.api.frontend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.util.Durations;
-import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.engine.versioning.VersionRouter;
-import dev.anabranch.protocol.matching.QueueDescription;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.versioning.QueueRouting;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import dev.anabranch.server.leader.matching.Matcher;
+import dev.anabranch.server.leader.matching.PollRequest;
 import dev.anabranch.server.leader.matching.QueueKey;
+import dev.anabranch.server.namespace.TaskQueueLimits;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
 import io.temporal.api.enums.v1.DescribeTaskQueueMode;
+import io.temporal.api.enums.v1.RateLimitSource;
 import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.taskqueue.v1.PollerInfo;
-import io.temporal.api.taskqueue.v1.TaskQueueStats;
+import io.temporal.api.taskqueue.v1.TaskQueueConfig;
 import io.temporal.api.taskqueue.v1.TaskQueueTypeInfo;
 import io.temporal.api.taskqueue.v1.TaskQueueVersionInfo;
 import io.temporal.api.taskqueue.v1.TaskQueueVersioningInfo;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueResponse;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -37,7 +37,8 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
 
   /** The type of {@code queue} is ignored: the request names the types. */
   CompletableFuture<DescribeTaskQueueResponse> describeQueue(
-      QueueKey queue, TaskRouting routing, DescribeTaskQueueRequest request) {
+      QueueKey queue, NamespaceSettings settings, DescribeTaskQueueRequest request) {
+    TaskRouting routing = settings.getTaskRouting();
     if (request.getApiMode() == DescribeTaskQueueMode.DESCRIBE_TASK_QUEUE_MODE_ENHANCED) {
       List<TaskQueueType> types = request.getTaskQueueTypesList();
       return describeVersions(queue, routing, types.isEmpty() ? DEFAULT_TYPES : types);
@@ -46,22 +47,60 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
     return describeType(queue, versionIds, request.getTaskQueueType())
         .thenApply(
             info -> {
-              var response =
-                  DescribeTaskQueueResponse.newBuilder().addAllPollers(info.getPollersList());
+              var response = DescribeTaskQueueResponse.newBuilder().addAllPollers(info.pollers());
               QueueRouting queueRouting =
                   VersionRouter.getQueueRouting(routing, request.getTaskQueueType(), queue.name());
               if (queueRouting.getVersionIdsCount() > 0) {
                 response.setVersioningInfo(describeRouting(queueRouting));
               }
               if (request.getReportStats()) {
-                response.setStats(info.getStats());
+                response.setStats(info.stats()).putAllStatsByPriorityKey(info.statsByPriority());
               }
+              addConfig(response, settings, request, info);
               if (request.getIncludeTaskQueueStatus()) {
-                long backlogCount = info.getStats().getApproximateBacklogCount();
+                long backlogCount = info.stats().getApproximateBacklogCount();
                 response.getTaskQueueStatusBuilder().setBacklogCountHint(backlogCount);
               }
               return response.build();
             });
+  }
+
+  /** Returns the pollers and the total backlog of all versions of {@code queue}. */
+  public CompletableFuture<QueueReport> describeAllVersions(QueueKey queue, TaskRouting routing) {
+    return describeType(
+        queue, listVersionIds(queue, routing, List.of(queue.getType())), queue.getType());
+  }
+
+  private static void addConfig(
+      DescribeTaskQueueResponse.Builder response,
+      NamespaceSettings settings,
+      DescribeTaskQueueRequest request,
+      QueueReport report) {
+    boolean isActivityQueue = request.getTaskQueueType() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
+    TaskQueueConfig config =
+        request.getTaskQueueType() == TaskQueueType.TASK_QUEUE_TYPE_NEXUS
+            ? TaskQueueConfig.getDefaultInstance()
+            : TaskQueueLimits.getSettings(
+                    settings, request.getTaskQueue().getName(), isActivityQueue)
+                .getConfig();
+    if (request.getReportConfig()) {
+      response.setConfig(config);
+    }
+    double workerRate =
+        report.pollers().stream()
+            .max(QueueReport.POLL_ORDER)
+            .map(PollerInfo::getRatePerSecond)
+            .orElse((double) PollRequest.UNLIMITED_TASKS_PER_SECOND);
+    OptionalDouble configuredRate = TaskQueueLimits.findRate(config.getQueueRateLimit());
+    RateLimitSource defaultSource =
+        workerRate < PollRequest.UNLIMITED_TASKS_PER_SECOND
+            ? RateLimitSource.RATE_LIMIT_SOURCE_WORKER
+            : RateLimitSource.RATE_LIMIT_SOURCE_SYSTEM;
+    response
+        .getEffectiveRateLimitBuilder()
+        .setRequestsPerSecond((float) configuredRate.orElse(workerRate))
+        .setRateLimitSource(
+            configuredRate.isPresent() ? RateLimitSource.RATE_LIMIT_SOURCE_API : defaultSource);
   }
 
   /** Lists each version under its ID. The empty ID stands for workers without versioning. */
@@ -85,16 +124,22 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
         versionInfo =
             versionInfo.thenCombine(
                 describeType(queue, List.of(versionId), type),
-                (builder, info) -> builder.putTypesInfo(type.getNumber(), info));
+                (builder, info) ->
+                    builder.putTypesInfo(
+                        type.getNumber(),
+                        TaskQueueTypeInfo.newBuilder()
+                            .addAllPollers(info.pollers())
+                            .setStats(info.stats())
+                            .build()));
       }
     }
     return versionInfo.thenApply(TaskQueueVersionInfo.Builder::build);
   }
 
-  private CompletableFuture<TaskQueueTypeInfo> describeType(
+  private CompletableFuture<QueueReport> describeType(
       QueueKey queue, List<String> versionIds, TaskQueueType type) {
     if (type == TaskQueueType.TASK_QUEUE_TYPE_NEXUS) {
-      return completedFuture(mergeDescriptions(List.of()));
+      return completedFuture(QueueReport.mergeDescriptions(List.of(), clock.getWallClockMillis()));
     }
     boolean isActivityQueue = type == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
     QueueKey typedQueue = new QueueKey(queue.namespaceId(), queue.name(), isActivityQueue);
@@ -115,11 +160,13 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
   }
 
   /** Returns the pollers and the total backlog of {@code queues}. */
-  public CompletableFuture<TaskQueueTypeInfo> describeQueues(List<QueueKey> queues) {
+  public CompletableFuture<QueueReport> describeQueues(List<QueueKey> queues) {
     return Futures.collectAll(queues.stream().map(matcher::describeQueue).toList())
         .thenApply(
             descriptions ->
-                mergeDescriptions(descriptions.stream().flatMap(List::stream).toList()));
+                QueueReport.mergeDescriptions(
+                    descriptions.stream().flatMap(List::stream).toList(),
+                    clock.getWallClockMillis()));
   }
 
   private static TaskQueueVersioningInfo describeRouting(QueueRouting routing) {
@@ -135,43 +182,5 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
       info.setRampingVersion(VersionIds.formatLegacyVersion(ramping));
     }
     return info.build();
-  }
-
-  private TaskQueueTypeInfo mergeDescriptions(List<QueueDescription> descriptions) {
-    Map<String, PollerInfo> pollers = new TreeMap<>();
-    long backlogCount = 0;
-    double addRate = 0;
-    double dispatchRate = 0;
-    long nowMillis = clock.getWallClockMillis();
-    long oldestMillis = nowMillis;
-    for (QueueDescription description : descriptions) {
-      for (PollerInfo poller : description.getPollersList()) {
-        String pollerKey =
-            poller.getIdentity() + "/" + VersionIds.fromOptions(poller.getDeploymentOptions());
-        pollers.merge(pollerKey, poller, QueueDescriber::getLaterPoll);
-      }
-      backlogCount += Math.max(0, description.getWaitingTaskCount());
-      addRate += description.getAddRate();
-      dispatchRate += description.getDispatchRate();
-      if (description.getOldestReadyTimeMillis() > 0) {
-        oldestMillis = Math.min(oldestMillis, description.getOldestReadyTimeMillis());
-      }
-    }
-    return TaskQueueTypeInfo.newBuilder()
-        .addAllPollers(pollers.values())
-        .setStats(
-            TaskQueueStats.newBuilder()
-                .setApproximateBacklogCount(backlogCount)
-                .setApproximateBacklogAge(
-                    Durations.fromMillis(backlogCount == 0 ? 0 : nowMillis - oldestMillis))
-                .setTasksAddRate((float) addRate)
-                .setTasksDispatchRate((float) dispatchRate))
-        .build();
-  }
-
-  private static PollerInfo getLaterPoll(PollerInfo first, PollerInfo second) {
-    return Timestamps.compare(first.getLastAccessTime(), second.getLastAccessTime()) > 0
-        ? first
-        : second;
   }
 }

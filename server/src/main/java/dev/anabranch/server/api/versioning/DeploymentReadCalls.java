@@ -106,7 +106,12 @@ record DeploymentReadCalls(
     return includesStats
         ? queueDescriber
             .describeQueues(List.of(queue))
-            .thenApply(info -> description.setStats(info.getStats()).build())
+            .thenApply(
+                info ->
+                    description
+                        .setStats(info.stats())
+                        .putAllStatsByPriorityKey(info.statsByPriority())
+                        .build())
         : completedFuture(description.build());
   }
 

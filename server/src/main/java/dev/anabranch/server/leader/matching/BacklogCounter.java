@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.metrics.TaskQueueMetrics;
@@ -33,7 +32,7 @@ final class BacklogCounter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** A namespace that is created again shares its meters with the deleted one. */
-  private record QueueLabel(QueueKey queue, int percentile, QueueMeters meters) {}
+  private record QueueLabel(QueueKey queue, QueueStatistics.RowGroup group, QueueMeters meters) {}
 
   private record FirstChange(QueueLabel label, boolean isRemoval) {}
 
@@ -132,7 +131,7 @@ final class BacklogCounter {
 
   private void publishChange(QueueLabel label, long increment) {
     label.meters().backlog().addAndGet(increment);
-    statistics.addRows(label.queue(), label.percentile(), increment);
+    statistics.addRows(label.queue(), label.group(), increment);
   }
 
   private boolean isDeleted(QueueLabel label) {
@@ -144,7 +143,7 @@ final class BacklogCounter {
     String namespaceId = row.queue().namespaceId();
     return new QueueLabel(
         row.queue(),
-        VersionRouter.getPercentile(row.hint().getWorkflowId()),
+        QueueStatistics.RowGroup.forRow(row),
         metrics.getMeters(namespaceId, row.hint().getNormalQueue(), row.queue().isActivityQueue()));
   }
 }

@@ -10,10 +10,14 @@ import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * One task in a partition's backlog index. A queue's keys sort in dispatch order. The value names
- * the normal queue of a sticky task, and is otherwise empty. The version of {@code queue} is the
+ * One task in a partition's backlog index. The tasks of one queue and fairness key form a lane,
+ * whose keys sort in dispatch order. The value names the normal queue of a sticky task, is the
+ * weight of a task with a fairness key, and is otherwise empty. The version of {@code queue} is the
  * directive of the task's run.
  */
 record BacklogRow(QueueKey queue, byte[] key, TaskHint hint) {
@@ -22,8 +26,11 @@ record BacklogRow(QueueKey queue, byte[] key, TaskHint hint) {
   /** The queue's name is followed by a version directive. Format version 2. */
   private static final int DIRECTIVE_FLAG = 2;
 
+  /** The name and any directive are followed by a fairness key. Format version 4. */
+  private static final int FAIRNESS_FLAG = 4;
+
   static BacklogRow forTask(WorkflowKey workflow, DispatchableTask task) {
-    TaskHint hint =
+    TaskHint.Builder hint =
         TaskHint.newBuilder()
             .setWorkflowId(workflow.workflowId())
             .setScheduledEventId(task.scheduledEventId())
@@ -31,9 +38,12 @@ record BacklogRow(QueueKey queue, byte[] key, TaskHint hint) {
             .setReadyTimeMillis(Math.max(0, task.scheduledTimeMillis()))
             .setNormalQueue(task.taskQueue())
             .setStickyQueue(task.stickyQueue())
-            .setVersionDirective(task.versionDirective())
-            .build();
-    return forHint(QueueKey.forTask(workflow.namespaceId(), task), hint);
+            .setVersionDirective(task.versionDirective());
+    if (task.stickyQueue().isEmpty() && !task.priority().getFairnessKey().isEmpty()) {
+      hint.setFairnessKey(task.priority().getFairnessKey())
+          .setFairnessWeight(task.priority().getFairnessWeight());
+    }
+    return forHint(QueueKey.forTask(workflow.namespaceId(), task), hint.build());
   }
 
   /** {@code polledQueue} supplies the namespace and the type; {@code hint} names the queue. */
@@ -45,7 +55,7 @@ record BacklogRow(QueueKey queue, byte[] key, TaskHint hint) {
             polledQueue.isActivityQueue(),
             hint.getVersionDirective());
     byte[] key =
-        startQueueKey(queue)
+        startLaneKey(queue, hint.getFairnessKey())
             .addLong(hint.getPriority())
             .addLong(hint.getReadyTimeMillis())
             .addString(hint.getWorkflowId())
@@ -62,7 +72,8 @@ record BacklogRow(QueueKey queue, byte[] key, TaskHint hint) {
     boolean isActivityQueue = (flags & ACTIVITY_FLAG) != 0;
     String queueName = parser.readString();
     String directive = (flags & DIRECTIVE_FLAG) != 0 ? parser.readString() : VersionRouter.UNPINNED;
-    boolean isSticky = value.length > 0;
+    String fairnessKey = (flags & FAIRNESS_FLAG) != 0 ? parser.readString() : "";
+    boolean isSticky = fairnessKey.isEmpty() && value.length > 0;
     TaskHint hint =
         TaskHint.newBuilder()
             .setPriority((int) parser.readLong())
@@ -72,6 +83,8 @@ record BacklogRow(QueueKey queue, byte[] key, TaskHint hint) {
             .setNormalQueue(isSticky ? new String(value, UTF_8) : queueName)
             .setStickyQueue(isSticky ? queueName : "")
             .setVersionDirective(directive)
+            .setFairnessKey(fairnessKey)
+            .setFairnessWeight(fairnessKey.isEmpty() ? 0 : ByteBuffer.wrap(value).getFloat())
             .build();
     return new BacklogRow(
         new QueueKey(namespaceId, queueName, isActivityQueue, directive), key, hint);
@@ -81,11 +94,36 @@ record BacklogRow(QueueKey queue, byte[] key, TaskHint hint) {
     return PartitionTable.TASK_BACKLOG.startKey().addString(namespaceId);
   }
 
-  static KeyBuilder startQueueKey(QueueKey queue) {
+  static KeyBuilder startLaneKey(QueueKey queue, String fairnessKey) {
     boolean hasDirective = !queue.versionId().isEmpty();
-    int flags = (queue.isActivityQueue() ? ACTIVITY_FLAG : 0) | (hasDirective ? DIRECTIVE_FLAG : 0);
-    KeyBuilder key = startNamespaceKey(queue.namespaceId()).addByte(flags).addString(queue.name());
-    return hasDirective ? key.addString(queue.versionId()) : key;
+    int flags = (hasDirective ? DIRECTIVE_FLAG : 0) | (fairnessKey.isEmpty() ? 0 : FAIRNESS_FLAG);
+    KeyBuilder key = startQueueKey(queue, flags);
+    if (hasDirective) {
+      key.addString(queue.versionId());
+    }
+    return fairnessKey.isEmpty() ? key : key.addString(fairnessKey);
+  }
+
+  /** Returns the prefixes of all rows with the name and type of {@code queue}. */
+  static List<byte[]> listQueuePrefixes(QueueKey queue) {
+    return Stream.of(0, DIRECTIVE_FLAG, FAIRNESS_FLAG, DIRECTIVE_FLAG | FAIRNESS_FLAG)
+        .map(flags -> startQueueKey(queue, flags).build())
+        .toList();
+  }
+
+  private static KeyBuilder startQueueKey(QueueKey queue, int flags) {
+    return startNamespaceKey(queue.namespaceId())
+        .addByte(flags | (queue.isActivityQueue() ? ACTIVITY_FLAG : 0))
+        .addString(queue.name());
+  }
+
+  boolean hasFairnessKey() {
+    return !hint.getFairnessKey().isEmpty();
+  }
+
+  /** Returns the row that a release before 0.4.0 has for this task. */
+  BacklogRow removeFairnessKey() {
+    return forHint(queue, hint.toBuilder().clearFairnessKey().clearFairnessWeight().build());
   }
 
   boolean isSticky() {
@@ -108,6 +146,9 @@ record BacklogRow(QueueKey queue, byte[] key, TaskHint hint) {
   }
 
   byte[] encodeValue() {
+    if (hasFairnessKey()) {
+      return ByteBuffer.allocate(Float.BYTES).putFloat(hint.getFairnessWeight()).array();
+    }
     return hint.getStickyQueue().isEmpty() ? new byte[0] : hint.getNormalQueue().getBytes(UTF_8);
   }
 }

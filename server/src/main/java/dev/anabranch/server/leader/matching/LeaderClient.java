@@ -50,9 +50,9 @@ final class LeaderClient {
 
   private record Destination(String namespaceId, GroupId group) {}
 
-  LeaderClient(MatchingContext context, GroupRouter router, BacklogWaits backlogWaits) {
+  LeaderClient(MatchingContext context, BacklogWaits backlogWaits) {
     this.context = context;
-    this.router = router;
+    this.router = context.router();
     this.backlogWaits = backlogWaits;
     this.openClaims = new OpenClaims(context);
     this.releasedTasks =

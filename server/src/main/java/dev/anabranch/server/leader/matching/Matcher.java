@@ -1,14 +1,24 @@
 package dev.anabranch.server.leader.matching;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.versioning.VersionIds;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.matching.AnnounceTasksResponse;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
+import dev.anabranch.protocol.matching.ListQueuesRequest;
+import dev.anabranch.protocol.matching.ListQueuesResponse;
+import dev.anabranch.protocol.matching.PollerShutdown;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
@@ -16,16 +26,21 @@ import dev.anabranch.protocol.matching.TaskAnnouncement;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskKind;
+import dev.anabranch.protocol.versioning.TaskRouting;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.Subscription;
+import dev.anabranch.server.namespace.TaskQueueLimits;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in task matching: its polls, and its role as a rendezvous node. Thread-safe. */
@@ -40,6 +55,7 @@ public final class Matcher {
   private final RateLimitNotices rateLimitNotices;
   private final QueueStatistics statistics;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
+  private final List<Consumer<QueueKey>> firstPollListeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger pollCount = new AtomicInteger();
   private final AtomicInteger offeredTaskCount = new AtomicInteger();
 
@@ -50,7 +66,8 @@ public final class Matcher {
       GroupRouter router,
       NamespaceAuthority authority,
       NamespaceDirectory directory) {
-    RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
+    RendezvousSelector selector =
+        new RendezvousSelector(topology, transport, runtime.getClock(), directory);
     context =
         new MatchingContext(
             runtime,
@@ -58,16 +75,22 @@ public final class Matcher {
             transport,
             authority,
             directory,
+            router,
             selector,
             new OverdueQueues(runtime.getClock()));
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
-    leaderClient = new LeaderClient(context, router, backlogWaits);
+    leaderClient = new LeaderClient(context, backlogWaits);
     rendezvous = new Rendezvous(context);
     rateLimitNotices = new RateLimitNotices(context);
     statistics = new QueueStatistics(runtime.getClock());
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
     transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
+    transport.register(MatchingMethods.LIST_QUEUES, (_, request) -> listLocally(request));
+    transport.subscribe(MatchingMethods.REPORT_SHUTDOWN, (_, shutdown) -> removeLocally(shutdown));
+    transport.subscribe(
+        MatchingMethods.REPORT_FIRST_POLL,
+        (_, queue) -> handleFirstPoll(QueueKey.fromProto(queue)));
     runtime.getMeterRegistry().gauge("anabranch.matching.polls", pollCount);
     runtime.getMeterRegistry().gauge("anabranch.matching.backlog", offeredTaskCount);
   }
@@ -76,9 +99,16 @@ public final class Matcher {
   public Poll addPoll(PollRequest request) {
     Errors.requireBelowLimit("open polls on this node", pollCount.get(), MAX_POLL_COUNT);
     rateLimitNotices.recordPoll(request);
-    Poll poll = null;
-    while (poll == null) {
-      poll = queues.computeIfAbsent(request.queue(), this::createQueue).addPoll(request);
+    PollQueue queue;
+    Poll poll;
+    do {
+      queue = queues.computeIfAbsent(request.queue(), this::createQueue);
+      poll = queue.addPoll(request);
+    } while (poll == null);
+    long nowMillis = context.runtime().getClock().getWallClockMillis();
+    if (queue.getRecentPollers().recordPoll(request, nowMillis)
+        && request.normalQueueName().equals(request.queue().name())) {
+      context.sendToSite(MatchingMethods.REPORT_FIRST_POLL, queue.getQueueId());
     }
     pollCount.incrementAndGet();
     Futures.handleSuccess(
@@ -86,7 +116,7 @@ public final class Matcher {
         task -> {
           pollCount.decrementAndGet();
           if (StartedTasks.isWorkflowOrActivityTask(task)) {
-            statistics.recordDispatch(request.queue());
+            statistics.recordDispatch(request.queue(), StartedTasks.getPriority(task));
           }
         });
     return poll;
@@ -95,11 +125,41 @@ public final class Matcher {
   /** Claims an idle poll of this node for a task that is about to be created, if that is fair. */
   public @Nullable PollClaim reservePoll(QueueKey key) {
     PollQueue queue = queues.get(key);
-    PollClaim claim = queue == null ? null : queue.reservePoll();
+    PollClaim claim = queue == null || hasLimit(key) ? null : queue.reservePoll();
     if (claim != null) {
-      claim.setStartListener(() -> statistics.recordAddition(key));
+      claim.setStartListener(priority -> statistics.recordAddition(key, priority));
     }
     return claim;
+  }
+
+  /** Returns whether a configured limit forbids starting a task of the queue without a hint. */
+  public boolean hasLimit(QueueKey key) {
+    return key.isActivityQueue() && TaskQueueLimits.hasLimit(context.getSettings(key));
+  }
+
+  /** Returns the normal queue that the polls of {@code stickyQueue} have named, or "". */
+  public String getNormalQueueName(QueueKey stickyQueue) {
+    PollQueue queue = queues.get(stickyQueue);
+    return queue == null ? "" : queue.getRecentPollers().getNormalQueueName();
+  }
+
+  /** Removes a worker from the pollers of all versions of a queue, at all nodes of the site. */
+  public void removePoller(QueueKey key, String identity) {
+    context.sendToSite(
+        MatchingMethods.REPORT_SHUTDOWN,
+        PollerShutdown.newBuilder().setQueue(key.toProto()).setIdentity(identity).build());
+  }
+
+  /** Returns the first normal queues of each live node that answers, without versions. */
+  public CompletableFuture<List<ListQueuesResponse>> listQueues(ListQueuesRequest request) {
+    return callLiveNodes(
+        MatchingMethods.LIST_QUEUES, request, ListQueuesResponse.getDefaultInstance());
+  }
+
+  /** {@code listener} gets each queue with waiting tasks whose first poll has reached the site. */
+  Subscription addFirstPollListener(Consumer<QueueKey> listener) {
+    firstPollListeners.add(listener);
+    return () -> firstPollListeners.remove(listener);
   }
 
   public OverdueQueues getOverdueQueues() {
@@ -166,18 +226,21 @@ public final class Matcher {
 
   /** Returns what each live node that answers knows of the queue. */
   public CompletableFuture<List<QueueDescription>> describeQueue(QueueKey key) {
-    List<QueueDescription> descriptions = new ArrayList<>();
-    CompletableFuture<?> collected = CompletableFuture.completedFuture(true);
-    for (NodeId node : context.topology().getLiveNodes()) {
-      CompletableFuture<QueueDescription> description =
-          context
-              .transport()
-              .call(
-                  node, MatchingMethods.DESCRIBE_QUEUE, key.toProto(), MatchingMethods.CALL_TIMEOUT)
-              .exceptionally(failure -> QueueDescription.getDefaultInstance());
-      collected = collected.thenCompose(previous -> description).thenAccept(descriptions::add);
-    }
-    return collected.thenApply(last -> descriptions);
+    return callLiveNodes(
+        MatchingMethods.DESCRIBE_QUEUE, key.toProto(), QueueDescription.getDefaultInstance());
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<List<R>> callLiveNodes(
+      PeerMethod<Q, R> method, Q request, R emptyResponse) {
+    return Futures.collectAll(
+        context.topology().getLiveNodes().stream()
+            .map(
+                node ->
+                    context
+                        .transport()
+                        .call(node, method, request, MatchingMethods.CALL_TIMEOUT)
+                        .exceptionally(_ -> emptyResponse))
+            .toList());
   }
 
   public NodeId getRendezvousNode(QueueKey key) {
@@ -229,8 +292,48 @@ public final class Matcher {
         key, context.directory().getTaskRouting(key.namespaceId()), description);
     PollQueue queue = queues.get(key);
     if (queue != null) {
-      queue.describeQueue(description);
+      long nowMillis = context.runtime().getClock().getWallClockMillis();
+      description.addAllPollers(
+          queue.getRecentPollers().listPollersSince(nowMillis - PollQueue.RETENTION.toMillis()));
     }
     return rendezvous.describeBacklog(queueId, description);
+  }
+
+  private CompletableFuture<ListQueuesResponse> listLocally(ListQueuesRequest request) {
+    Stream<QueueKey> polledQueues =
+        queues.keySet().stream()
+            .filter(key -> key.namespaceId().equals(request.getNamespaceId()))
+            .filter(key -> key.name().equals(getNormalQueueName(key)));
+    List<QueueId> page =
+        Stream.concat(polledQueues.map(QueueKey::removeVersion), statistics.streamNormalQueues())
+            .filter(key -> key.namespaceId().equals(request.getNamespaceId()))
+            .filter(key -> key.name().compareTo(request.getStartName()) >= 0)
+            .distinct()
+            .sorted(QueueKey.NAME_ORDER)
+            .limit(request.getMaxCount())
+            .map(QueueKey::toProto)
+            .toList();
+    return completedFuture(ListQueuesResponse.newBuilder().addAllQueues(page).build());
+  }
+
+  private void removeLocally(PollerShutdown shutdown) {
+    QueueKey key = QueueKey.fromProto(shutdown.getQueue());
+    TaskRouting routing = context.directory().getTaskRouting(key.namespaceId());
+    for (String versionId :
+        Iterables.concat(
+            List.of(VersionIds.UNVERSIONED),
+            VersionRouter.getQueueRouting(routing, key.getType(), key.name())
+                .getVersionIdsList())) {
+      PollQueue queue = queues.get(key.withVersion(versionId));
+      if (queue != null) {
+        queue.getRecentPollers().removePoller(shutdown.getIdentity());
+      }
+    }
+  }
+
+  private void handleFirstPoll(QueueKey key) {
+    if (statistics.hasRows(key)) {
+      firstPollListeners.forEach(listener -> listener.accept(key));
+    }
   }
 }

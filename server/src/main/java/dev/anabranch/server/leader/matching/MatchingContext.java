@@ -1,12 +1,17 @@
 package dev.anabranch.server.leader.matching;
 
+import com.google.protobuf.MessageLite;
+import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerMessageType;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
+import dev.anabranch.protocol.namespace.TaskQueueSettings;
 import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
@@ -18,6 +23,7 @@ record MatchingContext(
     Transport transport,
     NamespaceAuthority authority,
     NamespaceDirectory directory,
+    GroupRouter router,
     RendezvousSelector selector,
     OverdueQueues overdueQueues) {
   /**
@@ -35,6 +41,17 @@ record MatchingContext(
                 == active.version());
   }
 
+  TaskQueueSettings getSettings(QueueKey queue) {
+    return directory.getQueueSettings(queue.namespaceId(), queue.name(), queue.isActivityQueue());
+  }
+
+  /** Sends {@code message} to every node of the site, this one included. */
+  <T extends MessageLite> void sendToSite(PeerMessageType<T> type, T message) {
+    for (NodeId node : topology.getNodes(topology.getLocalNode().site())) {
+      transport.send(node, type, message);
+    }
+  }
+
   boolean isSaturated() {
     return runtime.getUtilization() >= SATURATED_UTILIZATION;
   }
@@ -49,6 +66,6 @@ record MatchingContext(
   }
 
   int getLoopIndex(QueueKey queue) {
-    return Math.floorMod(queue.hashCode(), runtime.getDataLoops().size());
+    return Math.floorMod(queue.removeVersion().hashCode(), runtime.getDataLoops().size());
   }
 }

@@ -13,11 +13,16 @@ import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.EvictionConfirmation;
 import dev.anabranch.protocol.matching.FetchTasksRequest;
 import dev.anabranch.protocol.matching.FindTaskRequest;
+import dev.anabranch.protocol.matching.ListQueuesRequest;
+import dev.anabranch.protocol.matching.ListQueuesResponse;
+import dev.anabranch.protocol.matching.PollerShutdown;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.ReleaseTaskRequest;
 import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.SyncSlotsRequest;
+import dev.anabranch.protocol.matching.SyncSlotsResponse;
 import dev.anabranch.protocol.matching.TaskAnnouncement;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskOffer;
@@ -33,7 +38,15 @@ public final class MatchingMethods {
       createMethod("find", FindTaskRequest.parser(), StartedTask.parser());
   public static final PeerMethod<ReleaseTaskRequest, Empty> RELEASE_TASK =
       createMethod("release", ReleaseTaskRequest.parser(), Empty.parser());
+  public static final PeerMethod<SyncSlotsRequest, SyncSlotsResponse> SYNC_SLOTS =
+      createMethod("slots", SyncSlotsRequest.parser(), SyncSlotsResponse.parser());
 
+  static final PeerMessageType<QueueId> REPORT_FIRST_POLL =
+      new PeerMessageType<>("matching.polled", TrafficClass.DATA, QueueId.parser());
+  static final PeerMessageType<PollerShutdown> REPORT_SHUTDOWN =
+      new PeerMessageType<>("matching.shutdown", TrafficClass.DATA, PollerShutdown.parser());
+  static final PeerMethod<ListQueuesRequest, ListQueuesResponse> LIST_QUEUES =
+      createMethod("list", ListQueuesRequest.parser(), ListQueuesResponse.parser());
   static final PeerMessageType<TaskOffer> OFFER_TASKS =
       new PeerMessageType<>("matching.offer", TrafficClass.DATA, TaskOffer.parser());
   static final PeerMessageType<QueueId> REPORT_RATE_LIMIT =

@@ -3,6 +3,7 @@ package dev.anabranch.server.leader.matching;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ public final class PollClaim {
   private final Poller poller;
   private final long claimNanos;
   private final long firstClaimNanos;
-  private volatile Runnable startListener = () -> {};
+  private volatile IntConsumer startListener = _ -> {};
 
   /** {@code firstClaimNanos} is the time of the first claim that had {@code claimId}. */
   PollClaim(PollQueue queue, Poll poll, String claimId, long claimNanos, long firstClaimNanos) {
@@ -43,7 +44,7 @@ public final class PollClaim {
   /** Hands {@code task} to the worker, or releases the poll if nothing was started. */
   public void deliverTask(StartedTask task) {
     if (StartedTasks.isWorkflowOrActivityTask(task)) {
-      startListener.run();
+      startListener.accept(StartedTasks.getPriority(task));
     }
     if (task.getKind() == TaskKind.TASK_KIND_NONE
         || task.getKind() == TaskKind.TASK_KIND_EVICTION) {
@@ -74,8 +75,8 @@ public final class PollClaim {
     return queue.claimPollOfSameWorker(poll);
   }
 
-  /** {@code listener} runs if a task is started for this claim. */
-  void setStartListener(Runnable listener) {
+  /** {@code listener} gets the priority of a task that is started for this claim. */
+  void setStartListener(IntConsumer listener) {
     startListener = listener;
   }
 

@@ -7,7 +7,6 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.FetchTasksRequest;
-import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
@@ -48,7 +47,7 @@ final class PollQueue {
   /** A poll that waited this long for its task, beside other idle polls, was not needed. */
   private static final long SURPLUS_POLL_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final Duration RETENTION = Duration.ofMinutes(5);
+  static final Duration RETENTION = Duration.ofMinutes(5);
   private static final Duration FETCH_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration UNDELIVERED_TASK_TIMEOUT = Duration.ofSeconds(1);
 
@@ -194,9 +193,8 @@ final class PollQueue {
     return reportedBacklogCount;
   }
 
-  synchronized void describeQueue(QueueDescription.Builder description) {
-    long nowMillis = context.runtime().getClock().getWallClockMillis();
-    description.addAllPollers(recentPollers.listPollersSince(nowMillis - RETENTION.toMillis()));
+  RecentPollers getRecentPollers() {
+    return recentPollers;
   }
 
   void cancelPoll(Poll poll) {
@@ -285,7 +283,6 @@ final class PollQueue {
   private void recordPoll(PollRequest request) {
     lastActivityNanos = context.getNowNanos();
     wasLastPollCancelled = false;
-    recentPollers.recordPoll(request, context.runtime().getClock().getWallClockMillis());
     if (!request.maxTasksPerSecond().equals(maxTasksPerSecond)) {
       maxTasksPerSecond = request.maxTasksPerSecond();
       sources.add(context.selector().getPrimaryNode(key));
@@ -332,18 +329,15 @@ final class PollQueue {
   }
 
   private void startTask(PollClaim claim, NodeId source, TaskHint hint) {
-    leaderClient.startTask(claim, hint, () -> reportObsoleteHint(source));
+    leaderClient.startTask(claim, hint, () -> reportObsoleteHint(source, hint));
   }
 
   /** A hint outlives its task. Otherwise such hints could use up a queue's whole rate. */
-  private void reportObsoleteHint(NodeId source) {
-    synchronized (this) {
-      if (maxTasksPerSecond.isEmpty()) {
-        return;
-      }
+  private void reportObsoleteHint(NodeId source, TaskHint hint) {
+    if (hint.getIsMetered()) {
+      TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).addObsoleteHints(hint).build();
+      context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
     }
-    TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).setUnusedHintCount(1).build();
-    context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
   }
 
   /** Gives fetched hints to idle polls, and fetches more if they are needed. */
@@ -444,11 +438,7 @@ final class PollQueue {
     hintsBySource.forEach(
         (source, hints) -> {
           TaskOffer offer =
-              TaskOffer.newBuilder()
-                  .setQueue(queueId)
-                  .addAllHints(hints)
-                  .setUnusedHintCount(hints.size())
-                  .build();
+              TaskOffer.newBuilder().setQueue(queueId).addAllReturnedHints(hints).build();
           context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
         });
   }

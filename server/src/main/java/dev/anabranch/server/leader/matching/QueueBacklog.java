@@ -11,6 +11,7 @@ import dev.anabranch.protocol.versioning.TaskRouting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -46,6 +47,7 @@ final class QueueBacklog {
 
   private @Nullable PageLoad pageLoad;
   private NodeId primaryNode;
+  private int windowSize = WINDOW_SIZE;
 
   QueueBacklog(
       MatchingContext context, LeaderSession session, TaskRouting routing, BacklogRoute route) {
@@ -94,8 +96,16 @@ final class QueueBacklog {
 
   /** Offers the tasks that are new or due for another offer, and refills the window. */
   void offerDueTasks() {
-    long nowNanos = context.getNowNanos();
     List<TaskHint> hints = new ArrayList<>();
+    collectDueTasks(hints);
+    if (!hints.isEmpty()) {
+      context.selector().offerTasks(queue, hints, session.getGroupId().index());
+    }
+  }
+
+  /** Like {@link #offerDueTasks}, for a caller that offers {@code hints} itself. */
+  void collectDueTasks(Collection<TaskHint> hints) {
+    long nowNanos = context.getNowNanos();
     for (Offer offer : window.values()) {
       if (nowNanos - offer.offerNanos >= offer.interval.toNanos()) {
         offer.offerNanos = nowNanos;
@@ -103,10 +113,7 @@ final class QueueBacklog {
         hints.add(offer.hint);
       }
     }
-    if (!hints.isEmpty()) {
-      context.selector().offerTasks(queue, hints, session.getGroupId().index());
-    }
-    if (unloadedKey != null && pageLoad == null && window.size() <= WINDOW_SIZE / 2) {
+    if (unloadedKey != null && pageLoad == null && window.size() <= windowSize / 2) {
       loadPage(unloadedKey);
     }
   }
@@ -116,13 +123,24 @@ final class QueueBacklog {
     NodeId currentNode = context.selector().getPrimaryNode(queue);
     if (!currentNode.equals(primaryNode)) {
       primaryNode = currentNode;
-      window.values().forEach(offer -> offer.interval = Duration.ZERO);
+      makeTasksDue();
+    }
+  }
+
+  void makeTasksDue() {
+    window.values().forEach(offer -> offer.interval = Duration.ZERO);
+  }
+
+  void setWindowSize(int size) {
+    windowSize = size;
+    while (window.size() > size) {
+      markUnloaded(window.pollLastEntry().getKey());
     }
   }
 
   private void addToWindow(BacklogRow row) {
     window.putIfAbsent(row.key(), new Offer(row.createRoutedHint(routing), context.getNowNanos()));
-    if (window.size() > WINDOW_SIZE) {
+    if (window.size() > windowSize) {
       markUnloaded(window.pollLastEntry().getKey());
     }
   }
@@ -130,11 +148,13 @@ final class QueueBacklog {
   private void loadPage(byte[] startKey) {
     PageLoad load = new PageLoad();
     pageLoad = load;
-    byte[] endKey = BacklogRow.startQueueKey(route.source()).buildPrefixEnd();
+    Page emptyPage = new Page(windowSize);
+    byte[] endKey = route.startKey().buildPrefixEnd();
     Futures.handleOutcome(
         session
             .awaitCommit()
-            .thenCompose(committed -> session.read(reader -> readPage(reader, startKey, endKey))),
+            .thenCompose(
+                committed -> session.read(reader -> readPage(reader, emptyPage, startKey, endKey))),
         (page, failure) -> {
           // After a failure the rows are still marked as unloaded, so the next sweep retries.
           pageLoad = null;
@@ -144,8 +164,7 @@ final class QueueBacklog {
         });
   }
 
-  private Page readPage(KeyValueReader reader, byte[] startKey, byte[] endKey) {
-    Page page = new Page();
+  private static Page readPage(KeyValueReader reader, Page page, byte[] startKey, byte[] endKey) {
     reader.scan(startKey, endKey, (key, value) -> page.visitRow(BacklogRow.parseRow(key, value)));
     return page;
   }
@@ -181,10 +200,15 @@ final class QueueBacklog {
   /** The route's rows that one read has found. It is filled off the loop. */
   private final class Page {
     private final List<BacklogRow> rows = new ArrayList<>();
+    private final int maxRowCount;
     private int scannedCount;
 
     /** Null if the read reached the end of the queue. */
     private byte @Nullable [] nextKey;
+
+    Page(int maxRowCount) {
+      this.maxRowCount = maxRowCount;
+    }
 
     /** Returns whether the read continues. */
     boolean visitRow(BacklogRow row) {
@@ -192,7 +216,7 @@ final class QueueBacklog {
         rows.add(row);
       }
       scannedCount++;
-      if (rows.size() == WINDOW_SIZE || scannedCount == MAX_SCANNED_ROW_COUNT) {
+      if (rows.size() == maxRowCount || scannedCount == MAX_SCANNED_ROW_COUNT) {
         nextKey = KeyBuilder.getSuccessor(row.key());
       }
       return nextKey == null;

@@ -4,6 +4,7 @@ import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.protocol.matching.QueueId;
 import io.temporal.api.enums.v1.TaskQueueType;
+import java.util.Comparator;
 
 /**
  * Names a task queue. A sticky queue is a workflow task queue with a name of its own.
@@ -11,6 +12,10 @@ import io.temporal.api.enums.v1.TaskQueueType;
  * @param versionId the worker deployment version; empty for unversioned workers and sticky queues
  */
 public record QueueKey(String namespaceId, String name, boolean isActivityQueue, String versionId) {
+  /** Orders the queues of one namespace and version. */
+  public static final Comparator<QueueKey> NAME_ORDER =
+      Comparator.comparing(QueueKey::name).thenComparing(QueueKey::isActivityQueue);
+
   public QueueKey(String namespaceId, String name, boolean isActivityQueue) {
     this(namespaceId, name, isActivityQueue, VersionIds.UNVERSIONED);
   }
@@ -39,6 +44,10 @@ public record QueueKey(String namespaceId, String name, boolean isActivityQueue,
     return versionId.equals(newVersionId)
         ? this
         : new QueueKey(namespaceId, name, isActivityQueue, newVersionId);
+  }
+
+  public QueueKey removeVersion() {
+    return withVersion(VersionIds.UNVERSIONED);
   }
 
   public TaskQueueType getType() {

@@ -9,22 +9,23 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the queues of one namespace that have backlog rows, a page at a time. */
+/** Finds the lanes under one key prefix that have backlog rows, a page at a time. */
 final class QueueScan {
   static final int PAGE_SIZE = 64;
 
   private final LeaderSession session;
-  private final byte[] namespaceKey;
+  private final byte[] prefix;
 
   /** Null between passes. */
   private byte @Nullable [] nextKey;
 
   private boolean isPassRequested = true;
   private boolean isReading;
+  private int passCount;
 
-  QueueScan(LeaderSession session, String namespaceId) {
+  QueueScan(LeaderSession session, byte[] prefix) {
     this.session = session;
-    this.namespaceKey = BacklogRow.startNamespaceKey(namespaceId).build();
+    this.prefix = prefix;
   }
 
   /** Schedules a whole pass, after the one in progress. */
@@ -32,12 +33,16 @@ final class QueueScan {
     isPassRequested = true;
   }
 
+  boolean isInFirstPass() {
+    return passCount == 1 && nextKey != null;
+  }
+
   boolean isFinished() {
     return nextKey == null && !isPassRequested && !isReading;
   }
 
   /**
-   * Passes the first row of each of the next queues to {@code consumer}, unless a read is in
+   * Passes the first row of each of the next lanes to {@code consumer}, unless a read is in
    * progress.
    */
   void readPage(Consumer<List<BacklogRow>> consumer) {
@@ -45,8 +50,9 @@ final class QueueScan {
       return;
     }
     if (nextKey == null) {
-      nextKey = namespaceKey;
+      nextKey = prefix;
       isPassRequested = false;
+      passCount++;
     }
     byte[] startKey = nextKey;
     isReading = true;
@@ -58,19 +64,19 @@ final class QueueScan {
           // After a failure the next call reads the same page.
           isReading = false;
           if (failure == null) {
-            nextKey = rows.size() == PAGE_SIZE ? getQueueEnd(rows.getLast()) : null;
+            nextKey = rows.size() == PAGE_SIZE ? getLaneEnd(rows.getLast()) : null;
             consumer.accept(rows);
           }
         });
   }
 
-  /** Seeks once per queue. */
+  /** Seeks once per lane. */
   private List<BacklogRow> readFirstRows(KeyValueReader reader, byte[] startKey) {
     List<BacklogRow> rows = new ArrayList<>();
-    byte[] endKey = KeyBuilder.getPrefixEnd(namespaceKey);
+    byte[] endKey = KeyBuilder.getPrefixEnd(prefix);
     for (int seekCount = 0; seekCount == rows.size() && seekCount < PAGE_SIZE; seekCount++) {
       reader.scan(
-          rows.isEmpty() ? startKey : getQueueEnd(rows.getLast()),
+          rows.isEmpty() ? startKey : getLaneEnd(rows.getLast()),
           endKey,
           (key, value) -> {
             rows.add(BacklogRow.parseRow(key, value));
@@ -80,7 +86,7 @@ final class QueueScan {
     return rows;
   }
 
-  private static byte[] getQueueEnd(BacklogRow row) {
-    return BacklogRow.startQueueKey(row.queue()).buildPrefixEnd();
+  private static byte[] getLaneEnd(BacklogRow row) {
+    return BacklogRow.startLaneKey(row.queue(), row.hint().getFairnessKey()).buildPrefixEnd();
   }
 }

@@ -1,16 +1,17 @@
 package dev.anabranch.server.leader.matching;
 
 import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** This node's part of the backlog and of the task rates of each queue. Thread-safe. */
 final class QueueStatistics {
@@ -21,8 +22,19 @@ final class QueueStatistics {
 
   private record TaskCounts(LongAdder addedCount, LongAdder dispatchedCount) {}
 
-  /** The rows of a queue that every routing by whole percentages sends to the same version. */
-  private record RowGroup(String directive, int percentile) {}
+  /**
+   * The rows of a queue and priority that every routing by whole percentages sends to the same
+   * version.
+   */
+  record RowGroup(String directive, int percentile, int priority, boolean isSticky) {
+    static RowGroup forRow(BacklogRow row) {
+      return new RowGroup(
+          row.queue().versionId(),
+          VersionRouter.getPercentile(row.hint().getWorkflowId()),
+          row.hint().getPriority(),
+          row.isSticky());
+    }
+  }
 
   private final NodeClock clock;
   private final long originNanos;
@@ -30,7 +42,7 @@ final class QueueStatistics {
   /** By unversioned queue. */
   private final Map<QueueKey, Map<RowGroup, Long>> rowCounts = new ConcurrentHashMap<>();
 
-  private final NavigableMap<Long, Map<QueueKey, TaskCounts>> countsByInterval =
+  private final NavigableMap<Long, Map<QueueKey, Map<Integer, TaskCounts>>> countsByInterval =
       new ConcurrentSkipListMap<>();
 
   QueueStatistics(NodeClock clock) {
@@ -39,10 +51,9 @@ final class QueueStatistics {
   }
 
   /** {@code source} is the queue of a {@link BacklogRow}. {@code increment} can be negative. */
-  void addRows(QueueKey source, int percentile, long increment) {
-    RowGroup group = new RowGroup(source.versionId(), percentile);
+  void addRows(QueueKey source, RowGroup group, long increment) {
     rowCounts.compute(
-        source.withVersion(VersionIds.UNVERSIONED),
+        source.removeVersion(),
         (_, previous) -> {
           Map<RowGroup, Long> counts = previous != null ? previous : new ConcurrentHashMap<>();
           counts.merge(group, increment, Long::sum);
@@ -51,54 +62,73 @@ final class QueueStatistics {
         });
   }
 
-  void recordAddition(QueueKey queue) {
-    getCurrentCounts(queue).addedCount().increment();
+  boolean hasRows(QueueKey queue) {
+    return rowCounts.containsKey(queue.removeVersion());
   }
 
-  void recordDispatch(QueueKey queue) {
-    getCurrentCounts(queue).dispatchedCount().increment();
+  Stream<QueueKey> streamNormalQueues() {
+    return rowCounts.entrySet().stream()
+        .filter(entry -> entry.getValue().keySet().stream().anyMatch(group -> !group.isSticky()))
+        .map(Map.Entry::getKey);
   }
 
+  void recordAddition(QueueKey queue, int priority) {
+    getCurrentCounts(queue, priority).addedCount().increment();
+  }
+
+  void recordDispatch(QueueKey queue, int priority) {
+    getCurrentCounts(queue, priority).dispatchedCount().increment();
+  }
+
+  /** Adds entries to {@code description}, which can have several for one priority. */
   void describeQueue(QueueKey queue, TaskRouting routing, QueueDescription.Builder description) {
-    double taskCount = 0;
-    for (Map.Entry<RowGroup, Long> rows :
-        rowCounts.getOrDefault(queue.withVersion(VersionIds.UNVERSIONED), Map.of()).entrySet()) {
-      taskCount +=
-          rows.getValue()
-              * VersionRouter.getTargetShare(
-                  routing,
-                  queue.getType(),
-                  queue.name(),
-                  rows.getKey().directive(),
-                  rows.getKey().percentile(),
-                  queue.versionId());
-    }
-    description.setWaitingTaskCount((long) Math.ceil(taskCount));
+    Map<Integer, Double> countsByPriority = new TreeMap<>();
+    rowCounts
+        .getOrDefault(queue.removeVersion(), Map.of())
+        .forEach(
+            (group, count) -> {
+              double share =
+                  VersionRouter.getTargetShare(
+                      routing,
+                      queue.getType(),
+                      queue.name(),
+                      group.directive(),
+                      group.percentile(),
+                      queue.versionId());
+              countsByPriority.merge(group.priority(), count * share, Double::sum);
+            });
+    countsByPriority.forEach(
+        (priority, count) ->
+            description
+                .addPrioritiesBuilder()
+                .setPriority(priority)
+                .setWaitingTaskCount((long) Math.ceil(count)));
 
     long elapsedNanos = clock.getMonotonicNanos() - originNanos;
     long firstInterval = elapsedNanos / INTERVAL_NANOS - PAST_INTERVAL_COUNT;
-    long addedCount = 0;
-    long dispatchedCount = 0;
-    for (Map<QueueKey, TaskCounts> countsByQueue :
-        countsByInterval.tailMap(firstInterval).values()) {
-      TaskCounts counts = countsByQueue.get(queue);
-      if (counts != null) {
-        addedCount += counts.addedCount().sum();
-        dispatchedCount += counts.dispatchedCount().sum();
-      }
-    }
     double seconds = (elapsedNanos - firstInterval * INTERVAL_NANOS) / 1e9;
-    description.setAddRate(addedCount / seconds).setDispatchRate(dispatchedCount / seconds);
+    for (var countsByQueue : countsByInterval.tailMap(firstInterval).values()) {
+      countsByQueue
+          .getOrDefault(queue, Map.of())
+          .forEach(
+              (priority, counts) ->
+                  description
+                      .addPrioritiesBuilder()
+                      .setPriority(priority)
+                      .setAddRate(counts.addedCount().sum() / seconds)
+                      .setDispatchRate(counts.dispatchedCount().sum() / seconds));
+    }
   }
 
-  private TaskCounts getCurrentCounts(QueueKey queue) {
+  private TaskCounts getCurrentCounts(QueueKey queue, int priority) {
     long interval = (clock.getMonotonicNanos() - originNanos) / INTERVAL_NANOS;
-    Map<QueueKey, TaskCounts> countsByQueue = countsByInterval.get(interval);
+    var countsByQueue = countsByInterval.get(interval);
     if (countsByQueue == null) {
       countsByInterval.headMap(interval - PAST_INTERVAL_COUNT).clear();
       countsByQueue = countsByInterval.computeIfAbsent(interval, _ -> new ConcurrentHashMap<>());
     }
-    return countsByQueue.computeIfAbsent(
-        queue, _ -> new TaskCounts(new LongAdder(), new LongAdder()));
+    return countsByQueue
+        .computeIfAbsent(queue, _ -> new ConcurrentHashMap<>(1))
+        .computeIfAbsent(priority, _ -> new TaskCounts(new LongAdder(), new LongAdder()));
   }
 }

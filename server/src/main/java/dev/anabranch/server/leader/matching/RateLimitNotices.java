@@ -1,7 +1,5 @@
 package dev.anabranch.server.leader.matching;
 
-import dev.anabranch.cluster.membership.Topology;
-import dev.anabranch.cluster.transport.NodeId;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,10 +45,7 @@ final class RateLimitNotices {
     if (expiryNanos == null) {
       return;
     }
-    Topology topology = context.topology();
-    for (NodeId node : topology.getNodes(topology.getLocalNode().site())) {
-      context.transport().send(node, MatchingMethods.REPORT_RATE_LIMIT, queue.toProto());
-    }
+    context.sendToSite(MatchingMethods.REPORT_RATE_LIMIT, queue.toProto());
     context.getLoop(queue).schedule(NOTICE_INTERVAL, () -> sendNotices(queue));
   }
 }

@@ -6,8 +6,10 @@ import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.TaskOffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** The task queues for which this node acts as a rendezvous node. Thread-safe. */
@@ -17,6 +19,9 @@ final class Rendezvous {
 
   private final MatchingContext context;
   private final List<SequencedMap<QueueKey, RendezvousQueue>> queuesByLoop = new ArrayList<>();
+
+  /** The versions of a queue have the same loop, and share its limits. */
+  private final Map<QueueKey, QueueLimiter> limiters = new ConcurrentHashMap<>();
 
   Rendezvous(MatchingContext context) {
     this.context = context;
@@ -59,6 +64,11 @@ final class Rendezvous {
 
   private RendezvousQueue getQueue(QueueKey key) {
     SequencedMap<QueueKey, RendezvousQueue> queues = queuesByLoop.get(context.getLoopIndex(key));
-    return queues.computeIfAbsent(key, _ -> new RendezvousQueue(context, key));
+    return queues.computeIfAbsent(
+        key, _ -> new RendezvousQueue(context, key, () -> getLimiter(key)));
+  }
+
+  private QueueLimiter getLimiter(QueueKey key) {
+    return limiters.computeIfAbsent(key.removeVersion(), queue -> new QueueLimiter(context, queue));
   }
 }

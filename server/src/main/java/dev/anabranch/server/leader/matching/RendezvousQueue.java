@@ -12,16 +12,18 @@ import dev.anabranch.protocol.matching.TaskAnnouncement;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskOffer;
+import dev.anabranch.protocol.namespace.TaskQueueSettings;
+import dev.anabranch.server.namespace.TaskQueueLimits;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.OptionalDouble;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,28 +35,33 @@ import org.jspecify.annotations.Nullable;
  * neither state, the next announcement makes this node a source again.
  */
 final class RendezvousQueue {
-  private static final int MAX_HINT_COUNT = 16_384;
   private static final int MAX_BATCH_SIZE = 64;
   private static final Backoff ANNOUNCE_BACKOFF =
       new Backoff(Duration.ofMillis(500), Duration.ofSeconds(16));
 
-  /** A leader renews a hint well within this time for as long as its task waits. */
-  private static final Duration HINT_LIFETIME = Duration.ofSeconds(20);
-
   private final MatchingContext context;
   private final QueueKey key;
   private final EventLoop loop;
-  private final NavigableMap<TaskHint, Long> offerNanosByHint = new TreeMap<>(TaskHints.ORDER);
+  private final Supplier<QueueLimiter> limiterSupplier;
+  private final FairHints hints = new FairHints(this::getWeight);
   private final SequencedMap<NodeId, IdleNode> idleNodes = new LinkedHashMap<>();
   private int rendezvousCount = 1;
+  private TaskQueueSettings settings = TaskQueueSettings.getDefaultInstance();
+
+  /** Null while the queue has no configured limit. */
+  private @Nullable QueueLimiter limiter;
+
+  /** The rate that workers declare. */
   private @Nullable TokenBucket rateLimit;
+
   private boolean isRefillScheduled;
   private boolean isAnnouncing;
 
   /** True from an announcement that found no worker until a fetch or the end of announcements. */
   private boolean isAbandoned;
 
-  RendezvousQueue(MatchingContext context, QueueKey key) {
+  RendezvousQueue(MatchingContext context, QueueKey key, Supplier<QueueLimiter> limiterSupplier) {
+    this.limiterSupplier = limiterSupplier;
     this.context = context;
     this.key = key;
     this.loop = context.getLoop(key);
@@ -64,11 +71,18 @@ final class RendezvousQueue {
     if (offer.getRendezvousCount() > 0) {
       rendezvousCount = offer.getRendezvousCount();
     }
-    if (rateLimit != null) {
-      rateLimit.returnTokens(offer.getUnusedHintCount());
+    updateSettings();
+    if (limiter != null) {
+      offer.getEndedPermitIdsList().forEach(limiter::freePermit);
     }
-    addHints(offer.getHintsList());
-    if (isAbandoned && idleNodes.isEmpty()) {
+    offer.getObsoleteHintsList().forEach(this::refundHint);
+    offer.getReturnedHintsList().forEach(this::refundHint);
+    returnHints(offer.getReturnedHintsList());
+    long nowNanos = context.getNowNanos();
+    offer.getHintsList().forEach(hint -> hints.addHint(hint, nowNanos));
+    if (isAbandoned
+        && idleNodes.isEmpty()
+        && offer.getHintsList().stream().anyMatch(this::isSticky)) {
       redirectStickyTasks();
     }
     assignTasks();
@@ -77,6 +91,7 @@ final class RendezvousQueue {
   /** Returns tasks for {@code node}, and lists it as idle if they do not fill its polls. */
   TaskBatch fetchTasks(NodeId node, FetchTasksRequest request) {
     isAbandoned = false;
+    updateSettings();
     updateRateLimit(request);
     TaskBatch batch = takeBatch(request.getIdlePollCount());
     int unfilledCount = request.getIdlePollCount() - batch.getHintsCount();
@@ -90,56 +105,100 @@ final class RendezvousQueue {
   }
 
   void describeBacklog(QueueDescription.Builder description) {
-    offerNanosByHint.keySet().stream()
-        .mapToLong(TaskHint::getReadyTimeMillis)
-        .min()
-        .ifPresent(description::setOldestReadyTimeMillis);
+    hints
+        .getOldestReadyTimes()
+        .forEach(
+            (priority, timeMillis) ->
+                description
+                    .addPrioritiesBuilder()
+                    .setPriority(priority)
+                    .setOldestReadyTimeMillis(timeMillis));
+    description.setIsRateLimited(isRefillScheduled || (limiter != null && limiter.isRateLimited()));
   }
 
-  private void addHints(List<TaskHint> hints) {
-    long nowNanos = context.getNowNanos();
-    for (TaskHint hint : hints) {
-      offerNanosByHint.put(hint, nowNanos);
-      if (offerNanosByHint.size() > MAX_HINT_COUNT) {
-        offerNanosByHint.pollLastEntry();
+  FairHints getHints() {
+    return hints;
+  }
+
+  private double getWeight(TaskHint hint) {
+    return TaskQueueLimits.getWeight(settings, hint.getFairnessKey(), hint.getFairnessWeight());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The settings can have thousands of entries.
+  private void updateSettings() {
+    TaskQueueSettings latest = context.getSettings(key);
+    if (latest != settings) {
+      settings = latest;
+      limiter = TaskQueueLimits.hasLimit(settings) ? limiterSupplier.get() : null;
+      if (limiter != null) {
+        limiter.updateSettings(settings);
       }
+      hints.unblockAllKeys();
+    }
+  }
+
+  private void refundHint(TaskHint hint) {
+    if (rateLimit != null) {
+      rateLimit.returnTokens(1);
+    }
+    if (limiter != null) {
+      limiter.refundHint(hint);
+    }
+  }
+
+  private void returnHints(List<TaskHint> unusedHints) {
+    for (TaskHint hint : unusedHints) {
+      hints.returnHint(
+          hint.getIsMetered() ? hint.toBuilder().clearIsMetered().clearPermitId().build() : hint,
+          context.getNowNanos());
     }
   }
 
   private void updateRateLimit(FetchTasksRequest request) {
-    double rate = request.getMaxTasksPerSecond().getValue() / rendezvousCount;
-    if (!request.hasMaxTasksPerSecond()) {
-      rateLimit = null;
-    } else if (rateLimit == null) {
-      rateLimit = new TokenBucket(rate, context.getNowNanos());
-    } else {
-      rateLimit.setRate(rate);
-    }
+    OptionalDouble rate =
+        request.hasMaxTasksPerSecond()
+            ? OptionalDouble.of(request.getMaxTasksPerSecond().getValue() / rendezvousCount)
+            : OptionalDouble.empty();
+    rateLimit = TokenBucket.updateRate(rateLimit, rate, context.getNowNanos());
   }
 
   private TaskBatch takeBatch(int maxCount) {
-    int count = Math.min(Math.min(maxCount, MAX_BATCH_SIZE), offerNanosByHint.size());
-    if (rateLimit != null) {
-      count = rateLimit.takeTokens(count, context.getNowNanos());
-    }
     TaskBatch.Builder batch = TaskBatch.newBuilder().setQueue(key.toProto());
-    for (int index = 0; index < count; index++) {
-      batch.addHints(offerNanosByHint.pollFirstEntry().getKey());
+    while (batch.getHintsCount() < Math.min(maxCount, MAX_BATCH_SIZE) && !hints.isEmpty()) {
+      TaskHint hint = takeHint();
+      if (hint == null) {
+        break;
+      }
+      batch.addHints(hint);
     }
-    return batch
-        .setHasBacklog(!offerNanosByHint.isEmpty())
-        .setBacklogCount(offerNanosByHint.size())
-        .build();
+    return batch.setHasBacklog(!hints.isEmpty()).setBacklogCount(hints.getCount()).build();
   }
 
-  private void assignTasks() {
-    while (!offerNanosByHint.isEmpty() && !idleNodes.isEmpty()) {
+  /** A configured rate overrides that of the workers. */
+  private @Nullable TaskHint takeHint() {
+    TokenBucket workerRate = limiter != null && limiter.hasQueueRate() ? null : rateLimit;
+    if (workerRate != null && workerRate.takeTokens(1, context.getNowNanos()) == 0) {
+      scheduleRefill(workerRate);
+      return null;
+    }
+    TaskHint hint = limiter == null ? hints.takeHint(_ -> true) : limiter.takeHint(this, hints);
+    if (workerRate == null) {
+      return hint;
+    }
+    if (hint == null) {
+      workerRate.returnTokens(1);
+      return null;
+    }
+    return hint.toBuilder().setIsMetered(true).build();
+  }
+
+  void assignTasks() {
+    while (!hints.isEmpty() && !idleNodes.isEmpty()) {
       Map.Entry<NodeId, IdleNode> entry = selectIdleNode();
       NodeId node = entry.getKey();
       IdleNode idleNode = entry.getValue();
       TaskBatch batch = takeBatch(idleNode.pollCount);
       if (batch.getHintsCount() == 0) {
-        scheduleRefill();
         break;
       }
       idleNode.pollCount -= batch.getHintsCount();
@@ -147,14 +206,23 @@ final class RendezvousQueue {
       if (idleNode.pollCount > 0) {
         idleNodes.put(node, idleNode);
       }
-      Futures.handleSuccess(
+      Futures.handleOutcome(
           context
               .transport()
-              .call(node, MatchingMethods.ASSIGN_TASKS, batch, MatchingMethods.CALL_TIMEOUT)
-              .exceptionally(failure -> AssignTasksResponse.getDefaultInstance()),
-          response -> loop.execute(() -> finishAssignment(node, idleNode, batch, response)));
+              .call(node, MatchingMethods.ASSIGN_TASKS, batch, MatchingMethods.CALL_TIMEOUT),
+          loop,
+          (response, failure) -> {
+            if (failure == null) {
+              finishAssignment(node, idleNode, batch, response);
+            } else {
+              // The node can have used the hints, so they still count towards the limits.
+              idleNodes.remove(node, idleNode);
+              returnHints(batch.getHintsList());
+              assignTasks();
+            }
+          });
     }
-    if (!offerNanosByHint.isEmpty() && !isAnnouncing) {
+    if (!hints.isEmpty() && !isAnnouncing) {
       announceTasks(ANNOUNCE_BACKOFF.minDelay());
     }
   }
@@ -180,18 +248,16 @@ final class RendezvousQueue {
     }
     List<TaskHint> rejectedHints =
         batch.getHintsList().subList(response.getAcceptedCount(), batch.getHintsCount());
-    if (rateLimit != null) {
-      rateLimit.returnTokens(rejectedHints.size());
-    }
-    addHints(rejectedHints);
+    rejectedHints.forEach(this::refundHint);
+    returnHints(rejectedHints);
     assignTasks();
   }
 
-  private void scheduleRefill() {
-    if (rateLimit != null && !isRefillScheduled) {
+  private void scheduleRefill(TokenBucket rate) {
+    if (!isRefillScheduled) {
       isRefillScheduled = true;
       loop.schedule(
-          rateLimit.getRefillDelay(),
+          rate.getRefillDelay(),
           () -> {
             isRefillScheduled = false;
             assignTasks();
@@ -201,9 +267,8 @@ final class RendezvousQueue {
 
   /** Tells every node of the site that tasks wait here, and repeats that while they do. */
   private void announceTasks(Duration interval) {
-    long expiryNanos = context.getNowNanos() - HINT_LIFETIME.toNanos();
-    offerNanosByHint.values().removeIf(offerNanos -> offerNanos - expiryNanos < 0);
-    isAnnouncing = !offerNanosByHint.isEmpty();
+    hints.removeExpiredHints(context.getNowNanos());
+    isAnnouncing = !hints.isEmpty();
     if (!isAnnouncing) {
       isAbandoned = false;
       return;
@@ -236,7 +301,7 @@ final class RendezvousQueue {
         ANNOUNCE_BACKOFF.getNextDelay(interval).plus(MatchingMethods.CALL_TIMEOUT);
     long waitMillis =
         context.runtime().getClock().getWallClockMillis()
-            - offerNanosByHint.firstKey().getReadyTimeMillis();
+            - hints.getOldestReadyTimes().firstEntry().getValue();
     return TaskAnnouncement.newBuilder()
         .setQueue(key.toProto())
         .setOverdueMillis(
@@ -249,23 +314,28 @@ final class RendezvousQueue {
     if (isAbandoned) {
       redirectStickyTasks();
     }
-    boolean isStalled = !hasPollers && !offerNanosByHint.isEmpty();
+    boolean isStalled = !hasPollers && !hints.isEmpty();
     Duration nextInterval =
         isStalled ? ANNOUNCE_BACKOFF.getNextDelay(interval) : ANNOUNCE_BACKOFF.minDelay();
-    loop.schedule(nextInterval, () -> announceTasks(nextInterval));
+    loop.schedule(
+        nextInterval,
+        () -> {
+          updateSettings();
+          assignTasks();
+          announceTasks(nextInterval);
+        });
   }
 
   private void redirectStickyTasks() {
-    List<TaskHint> stickyHints =
-        offerNanosByHint.keySet().stream()
-            .filter(hint -> hint.getStickyQueue().equals(key.name()))
-            .filter(hint -> !hint.getNormalQueue().equals(key.name()))
-            .toList();
+    List<TaskHint> stickyHints = hints.removeHints(this::isSticky);
     for (TaskHint hint : stickyHints) {
-      offerNanosByHint.remove(hint);
       QueueKey normalQueue = TaskHints.getNormalQueue(key.namespaceId(), hint);
       context.selector().offerTasks(normalQueue, List.of(hint), 0);
     }
+  }
+
+  private boolean isSticky(TaskHint hint) {
+    return hint.getStickyQueue().equals(key.name()) && !hint.getNormalQueue().equals(key.name());
   }
 
   /** An estimate of a node's idle polls. Compared by identity. */

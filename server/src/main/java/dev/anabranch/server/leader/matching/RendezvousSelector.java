@@ -7,6 +7,8 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskOffer;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.TaskQueueLimits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,9 +27,12 @@ final class RendezvousSelector {
   private final Topology topology;
   private final Transport transport;
   private final NodeClock clock;
+  private final NamespaceDirectory directory;
   private final RateCounter[] rateCounters = new RateCounter[RATE_COUNTER_COUNT];
 
-  RendezvousSelector(Topology topology, Transport transport, NodeClock clock) {
+  RendezvousSelector(
+      Topology topology, Transport transport, NodeClock clock, NamespaceDirectory directory) {
+    this.directory = directory;
     this.topology = topology;
     this.transport = transport;
     this.clock = clock;
@@ -46,6 +51,9 @@ final class RendezvousSelector {
     int nodeCount = topology.getServingNodes().size();
     long siteRate = counter.addAndGetRate(second, hints.size()) * nodeCount;
     int rendezvousCount = Math.clamp(1 + siteRate / OFFERS_PER_SECOND_PER_NODE, 1, nodeCount);
+    if (rendezvousCount > 1 && needsOneNode(queue, hints)) {
+      rendezvousCount = 1;
+    }
     TaskOffer offer =
         TaskOffer.newBuilder()
             .setQueue(queue.toProto())
@@ -56,12 +64,19 @@ final class RendezvousSelector {
     transport.send(target, MatchingMethods.OFFER_TASKS, offer);
   }
 
+  /** Limits and the shares of fairness keys hold for the whole site. */
+  private boolean needsOneNode(QueueKey queue, List<TaskHint> hints) {
+    return hints.stream().anyMatch(hint -> !hint.getFairnessKey().isEmpty())
+        || TaskQueueLimits.hasLimit(
+            directory.getQueueSettings(queue.namespaceId(), queue.name(), queue.isActivityQueue()));
+  }
+
   /**
    * Returns the serving node at {@code offset} from the one with the highest hash for the queue.
    */
   private NodeId selectNode(QueueKey queue, int offset) {
     List<NodeId> nodes = topology.getServingNodes();
-    long queueBits = (long) queue.hashCode() << Integer.SIZE;
+    long queueBits = (long) queue.removeVersion().hashCode() << Integer.SIZE;
     int primaryIndex = 0;
     int highestScore = Integer.MIN_VALUE;
     for (int index = 0; index < nodes.size(); index++) {

@@ -3,6 +3,7 @@ package dev.anabranch.server.leader.matching;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.matching.StartedTask;
@@ -10,6 +11,7 @@ import dev.anabranch.protocol.matching.TaskKind;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Wraps poll responses for the way from the partition leader to the worker. */
@@ -72,6 +74,19 @@ public final class StartedTasks {
         .setTaskToken(token)
         .setResponse(response.toByteString())
         .build();
+  }
+
+  /** Notes the priority of {@code source} in its started task, for the queue's statistics. */
+  public static CompletableFuture<StartedTask> addPriority(
+      CompletableFuture<StartedTask> result, DispatchableTask source) {
+    int priority = TaskBacklog.getPriority(source);
+    return priority == TaskBacklog.DEFAULT_PRIORITY
+        ? result
+        : result.thenApply(task -> task.toBuilder().setPriority(priority).build());
+  }
+
+  static int getPriority(StartedTask task) {
+    return task.getPriority() > 0 ? task.getPriority() : TaskBacklog.DEFAULT_PRIORITY;
   }
 
   static boolean isWorkflowOrActivityTask(StartedTask task) {

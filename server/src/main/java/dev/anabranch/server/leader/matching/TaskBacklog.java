@@ -2,6 +2,8 @@ package dev.anabranch.server.leader.matching;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.engine.state.DispatchableTask;
@@ -37,11 +39,13 @@ import java.util.function.Consumer;
 public final class TaskBacklog implements StateListener {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
   private static final Duration RELOAD_DELAY = Duration.ofSeconds(10);
-  private static final int DEFAULT_PRIORITY = 3;
+  static final int DEFAULT_PRIORITY = 3;
+
+  /** The lanes with a fairness key share this many offers, and each has at least two. */
+  private static final int SHARED_WINDOW_SIZE = 256;
 
   /**
-   * Beyond this, each sweep drops the least recently changed queues, and a scan cycles through
-   * them.
+   * Beyond this, each sweep drops the least recently changed lanes, and a scan cycles through them.
    */
   private static final int MAX_QUEUE_COUNT = 512;
 
@@ -50,6 +54,7 @@ public final class TaskBacklog implements StateListener {
   private final WriteLease writeLease;
   private final NamespaceDirectory directory;
   private final Subscription directorySubscription;
+  private final Subscription pollerSubscription;
 
   /** The routing from which the routes of each active namespace derive. */
   private final Map<String, TaskRouting> routingByNamespace = new HashMap<>();
@@ -93,6 +98,8 @@ public final class TaskBacklog implements StateListener {
                             counter.removeDeletedNamespaces();
                           }
                         }));
+    this.pollerSubscription =
+        matcher.addFirstPollListener(queue -> session.getLoop().execute(() -> openQueue(queue)));
     writeLease.addWritableListener(this::activateNamespace);
   }
 
@@ -107,6 +114,11 @@ public final class TaskBacklog implements StateListener {
     for (BacklogRow row : subtractTasks(change.key(), oldTasks, newTasks)) {
       writer.delete(row.key());
       counter.recordChange(row, -1);
+      if (row.hasFairnessKey()) {
+        BacklogRow earlierRow = row.removeFairnessKey();
+        writer.delete(earlierRow.key());
+        withdrawRow(earlierRow);
+      }
       changeWindow(row, changedQueues, queue -> queue.removeRow(row.key()));
     }
     for (BacklogRow row : subtractTasks(change.key(), newTasks, oldTasks)) {
@@ -118,7 +130,7 @@ public final class TaskBacklog implements StateListener {
           changedQueues,
           queue -> {
             queue.addRow(row);
-            statistics.recordAddition(queue.getTarget());
+            statistics.recordAddition(queue.getTarget(), row.hint().getPriority());
           });
     }
     changedQueues.forEach(this::offerDueTasks);
@@ -177,6 +189,7 @@ public final class TaskBacklog implements StateListener {
   /** Call it when the session has closed. */
   public void close() {
     directorySubscription.cancel();
+    pollerSubscription.cancel();
     counter.close();
     reportOfferedCount(0);
   }
@@ -232,10 +245,14 @@ public final class TaskBacklog implements StateListener {
       queue = new QueueBacklog(context, session, getRouting(key.namespaceId()), route);
       // Until a scan has finished, a queue that is not in memory can still have rows.
       if (!requireNonNull(scansByActiveNamespace.get(key.namespaceId())).isFinished()) {
-        queue.markUnloaded(BacklogRow.startQueueKey(key).build());
+        queue.markUnloaded(route.startKey().build());
       }
     }
     queues.put(route, queue);
+    if (!route.fairnessKey().isEmpty()) {
+      queue.setWindowSize(
+          Math.clamp(SHARED_WINDOW_SIZE / queues.size(), 2, QueueBacklog.WINDOW_SIZE));
+    }
     return queue;
   }
 
@@ -267,8 +284,16 @@ public final class TaskBacklog implements StateListener {
       String namespaceId = queues.pollFirstEntry().getKey().source().namespaceId();
       requireNonNull(scansByActiveNamespace.get(namespaceId)).requestPass();
     }
-    queues.values().forEach(QueueBacklog::checkRendezvousNode);
-    List.copyOf(queues.keySet()).forEach(this::offerDueTasks);
+    ListMultimap<QueueKey, TaskHint> hints = createHintMap();
+    for (QueueBacklog queue : queues.values()) {
+      queue.checkRendezvousNode();
+      queue.collectDueTasks(hints.get(queue.getTarget()));
+    }
+    queues.values().removeIf(QueueBacklog::isEmpty);
+    offerTasks(hints);
+    if (!queues.isEmpty()) {
+      scheduleSweep();
+    }
     List.copyOf(scansByActiveNamespace.values()).forEach(this::continueScan);
     reportOfferedCount(queues.values().stream().mapToInt(QueueBacklog::getOfferedCount).sum());
   }
@@ -279,7 +304,7 @@ public final class TaskBacklog implements StateListener {
   }
 
   private void activateNamespace(String namespaceId) {
-    QueueScan scan = new QueueScan(session, namespaceId);
+    QueueScan scan = new QueueScan(session, BacklogRow.startNamespaceKey(namespaceId).build());
     scansByActiveNamespace.put(namespaceId, scan);
     routingByNamespace.put(namespaceId, directory.getTaskRouting(namespaceId));
     // Rendezvous nodes have used up the earlier offers on starts that were refused.
@@ -294,20 +319,67 @@ public final class TaskBacklog implements StateListener {
     scheduleSweep();
     scan.readPage(
         firstRows -> {
-          firstRows.forEach(this::loadQueue);
-          if (queues.size() < MAX_QUEUE_COUNT) {
+          boolean hasOnlyKeyedRows = firstRows.stream().allMatch(BacklogRow::hasFairnessKey);
+          loadLanes(firstRows);
+          if (queues.size() < MAX_QUEUE_COUNT || (hasOnlyKeyedRows && scan.isInFirstPass())) {
             continueScan(scan);
           }
         });
   }
 
-  private void loadQueue(BacklogRow firstRow) {
-    String namespaceId = firstRow.queue().namespaceId();
-    for (BacklogRoute route : BacklogRoute.listRoutes(getRouting(namespaceId), firstRow)) {
-      if (scansByActiveNamespace.containsKey(namespaceId) && !queues.containsKey(route)) {
-        getQueue(route).markUnloaded(firstRow.key());
-        offerDueTasks(route);
+  /**
+   * A fairness key needs only one offer in the site, and a start loads its lane. So a full table
+   * gets no window for it.
+   */
+  private void loadLanes(List<BacklogRow> firstRows) {
+    ListMultimap<QueueKey, TaskHint> hints = createHintMap();
+    for (BacklogRow row : firstRows) {
+      String namespaceId = row.queue().namespaceId();
+      QueueScan scan = scansByActiveNamespace.get(namespaceId);
+      List<BacklogRoute> routes = BacklogRoute.listRoutes(getRouting(namespaceId), row);
+      for (BacklogRoute route : routes) {
+        if (scan == null || queues.containsKey(route)) {
+          continue;
+        }
+        if (queues.size() >= MAX_QUEUE_COUNT && row.hasFairnessKey() && routes.size() == 1) {
+          hints.put(route.target(), row.createRoutedHint(getRouting(namespaceId)));
+          scan.requestPass();
+        } else {
+          getQueue(route).markUnloaded(row.key());
+          offerDueTasks(route);
+        }
       }
     }
+    offerTasks(hints);
+  }
+
+  /** Loads the lanes of a queue that has got a poller, ahead of the scan of its namespace. */
+  private void openQueue(QueueKey queue) {
+    QueueScan scan = scansByActiveNamespace.get(queue.namespaceId());
+    if (scan != null && !scan.isFinished()) {
+      for (byte[] prefix : BacklogRow.listQueuePrefixes(queue)) {
+        new QueueScan(session, prefix).readPage(this::loadLanes);
+      }
+    }
+  }
+
+  /** Offers the tasks of all versions of {@code queue} again, because their hints were used up. */
+  void repeatOffers(QueueKey queue) {
+    queues.forEach(
+        (route, backlog) -> {
+          if (route.source().removeVersion().equals(queue)) {
+            backlog.makeTasksDue();
+          }
+        });
+  }
+
+  private void offerTasks(ListMultimap<QueueKey, TaskHint> hints) {
+    for (QueueKey target : hints.keySet()) {
+      context.selector().offerTasks(target, hints.get(target), session.getGroupId().index());
+    }
+  }
+
+  private static ListMultimap<QueueKey, TaskHint> createHintMap() {
+    return MultimapBuilder.linkedHashKeys().arrayListValues().build();
   }
 }

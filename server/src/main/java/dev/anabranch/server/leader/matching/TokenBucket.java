@@ -1,6 +1,8 @@
 package dev.anabranch.server.leader.matching;
 
 import java.time.Duration;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
 
 /** A rate limit that permits a burst of one second's tokens. Not thread-safe. */
 public final class TokenBucket {
@@ -14,6 +16,19 @@ public final class TokenBucket {
     this.tokensPerSecond = tokensPerSecond;
     this.tokenCount = getCapacity();
     this.refillNanos = nowNanos;
+  }
+
+  /** Returns {@code bucket} or a new one with {@code rate}, and null if {@code rate} is empty. */
+  static @Nullable TokenBucket updateRate(
+      @Nullable TokenBucket bucket, OptionalDouble rate, long nowNanos) {
+    if (rate.isEmpty()) {
+      return null;
+    }
+    if (bucket == null) {
+      return new TokenBucket(rate.getAsDouble(), nowNanos);
+    }
+    bucket.setRate(rate.getAsDouble());
+    return bucket;
   }
 
   public void setRate(double tokensPerSecond) {

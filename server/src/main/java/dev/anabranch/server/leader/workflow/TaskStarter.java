@@ -22,6 +22,7 @@ import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.leader.matching.AttemptSlots;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.PollClaim;
 import dev.anabranch.server.leader.matching.QueueKey;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskStarter {
   private final Partition partition;
   private final Matcher matcher;
+  private final AttemptSlots slots;
   private final QueryRegistry queries;
   private final WorkerCachePolicy cachePolicy;
   private final MultiSiteDispatcher multiSiteDispatcher;
@@ -63,6 +65,7 @@ final class TaskStarter {
   TaskStarter(
       Partition partition,
       Matcher matcher,
+      AttemptSlots slots,
       QueryRegistry queries,
       WorkerCachePolicy cachePolicy,
       DispatchBarrier barrier,
@@ -70,6 +73,7 @@ final class TaskStarter {
       MultiSiteDispatcher multiSiteDispatcher) {
     this.partition = partition;
     this.matcher = matcher;
+    this.slots = slots;
     this.queries = queries;
     this.cachePolicy = cachePolicy;
     this.barrier = barrier;
@@ -80,6 +84,10 @@ final class TaskStarter {
 
   AncestorGate getAncestorGate() {
     return ancestorGate;
+  }
+
+  boolean hasLimit(QueueKey queue) {
+    return matcher.hasLimit(queue);
   }
 
   ClaimSettlement getClaims() {
@@ -112,7 +120,7 @@ final class TaskStarter {
       }
       matcher.getBacklogWaits().recordImmediateStart(key.namespaceId());
       Futures.handleOutcome(
-          startTask(update, task, claim.getPoller()),
+          startTask(update, task, claim.getPoller(), /* permitId= */ 0),
           (startedTask, failure) -> {
             if (failure == null) {
               claim.deliverTask(startedTask);
@@ -151,9 +159,9 @@ final class TaskStarter {
     for (Poller poller : pollers) {
       QueueKey queue = QueueKey.fromProto(poller.getQueue());
       int index = Runs.findIndex(tasks, task -> selectQueue(update, task).equals(queue));
-      if (index >= 0) {
+      if (index >= 0 && !matcher.hasLimit(queue)) {
         matcher.getBacklogWaits().recordImmediateStart(queue.namespaceId());
-        startedTasks.add(startTask(update, tasks.remove(index), poller));
+        startedTasks.add(startTask(update, tasks.remove(index), poller, /* permitId= */ 0));
       }
     }
     return startedTasks;
@@ -198,7 +206,19 @@ final class TaskStarter {
       multiSiteDispatcher.deferTask(QueueKey.fromProto(queue), hint);
       return completedFuture(StartedTasks.NONE);
     }
-    return task == null ? completedFuture(StartedTasks.NONE) : startTask(update, task, poller);
+    return task != null && matchesPermit(update, task, hint)
+        ? startTask(update, task, poller, hint.getPermitId())
+        : completedFuture(StartedTasks.NONE);
+  }
+
+  /** A hint of an earlier run can have another fairness key, under which its permit is counted. */
+  private boolean matchesPermit(WorkflowTransaction update, DispatchableTask task, TaskHint hint) {
+    QueueKey queue = QueueKey.forTask(update.getKey().namespaceId(), task);
+    return !queue.isActivityQueue()
+        || (slots.acceptsHint(queue, hint, update.getDecision().getFailoverVersion())
+            && (hint.getPermitId() == 0
+                || hint.getFairnessKey().isEmpty()
+                || hint.getFairnessKey().equals(task.priority().getFairnessKey())));
   }
 
   /**
@@ -332,7 +352,12 @@ final class TaskStarter {
   }
 
   private CompletableFuture<StartedTask> startTask(
-      WorkflowTransaction update, DispatchableTask task, Poller poller) {
+      WorkflowTransaction update, DispatchableTask task, Poller poller, long permitId) {
+    return StartedTasks.addPriority(decideStart(update, task, poller, permitId), task);
+  }
+
+  private CompletableFuture<StartedTask> decideStart(
+      WorkflowTransaction update, DispatchableTask task, Poller poller, long permitId) {
     if (claims.isClosed(poller.getClaimId())) {
       return completedFuture(StartedTasks.NONE);
     }
@@ -345,7 +370,7 @@ final class TaskStarter {
     if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {
       Optional<PollActivityTaskQueueResponse> activity =
           ActivityTaskHandler.startAttempt(
-              decision, task.scheduledEventId(), poller.getIdentity(), claimId);
+              decision, task.scheduledEventId(), poller.getIdentity(), claimId, permitId);
       if (activity.isPresent() && MultiSiteDispatcher.isMultiSite(update, task)) {
         return update
             .getCommit()

@@ -70,6 +70,8 @@ public final class WorkflowEndpoint {
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);
+    endpoint.register(
+        MatchingMethods.SYNC_SLOTS, (leader, request) -> leader.slots().syncSlots(request));
     endpoint.register(BranchVerifier.VERIFY_BRANCH, BranchVerifier::verifyBranch);
     ExecutionHandlers.registerHandlers(this);
     WorkflowTaskHandlers.registerHandlers(this);

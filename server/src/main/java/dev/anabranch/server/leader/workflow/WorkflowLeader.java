@@ -2,6 +2,7 @@ package dev.anabranch.server.leader.workflow;
 
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.leader.matching.AttemptSlots;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.TaskBacklog;
 import dev.anabranch.server.leader.orphan.AncestorClient;
@@ -14,6 +15,7 @@ record WorkflowLeader(
     Partition partition,
     Matcher matcher,
     TaskBacklog backlog,
+    AttemptSlots slots,
     MultiSiteDispatcher multiSiteDispatcher,
     TaskStarter taskStarter,
     QueryRegistry queries,
@@ -35,6 +37,8 @@ record WorkflowLeader(
             partition.getWriteLease(),
             directory,
             partition.getStepMetrics().getTaskQueues());
+    AttemptSlots slots =
+        new AttemptSlots(matcher, partition.getSession(), partition.getWriteLease(), backlog);
     QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());
     MultiSiteDispatcher dispatcher =
         new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);
@@ -42,17 +46,19 @@ record WorkflowLeader(
         new TaskStarter(
             partition,
             matcher,
+            slots,
             queries,
             cachePolicy,
             new DispatchBarrier(partition, backlog),
             new AncestorGate(partition, backlog, ancestors),
             dispatcher);
     partition.addStateListener(backlog);
+    partition.addStateListener(slots);
     partition.setDeadlineHandler(taskStarter.getClaims()::fireDeadlines);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
     RefusalTable refusals = new RefusalTable(partition.getSession());
     return new WorkflowLeader(
-        partition, matcher, backlog, dispatcher, taskStarter, queries, refusals);
+        partition, matcher, backlog, slots, dispatcher, taskStarter, queries, refusals);
   }
 
   @Override

@@ -166,7 +166,8 @@ final class WorkflowTaskHandlers {
     }
     String queueName = activity.getAttributes().getTaskQueue().getName();
     QueueKey queue = QueueKey.forActivities(call.getKey().namespaceId(), queueName);
-    return !call.getOverdueQueues().isOverdue(queue.withVersion(versionId))
+    return !call.getTaskStarter().hasLimit(queue)
+        && !call.getOverdueQueues().isOverdue(queue.withVersion(versionId))
         && versionId.equals(
             VersionRouter.selectTarget(
                 decision, TASK_QUEUE_TYPE_ACTIVITY, queueName, VersionRouter.getDirective(run)));

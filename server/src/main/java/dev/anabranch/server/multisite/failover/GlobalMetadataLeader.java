@@ -16,6 +16,7 @@ import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.NamespaceEditor;
 import dev.anabranch.server.namespace.SurvivorDeclarations;
+import dev.anabranch.server.namespace.TaskQueueEditor;
 import dev.anabranch.server.namespace.WorkerDeploymentEditor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -183,6 +184,13 @@ final class GlobalMetadataLeader implements GroupLeader {
                   WorkerDeploymentEditor.applyCommand(
                       change,
                       command.getChangeWorkerDeployment(),
+                      context.runtime().getClock().getWallClockMillis()));
+      case UPDATE_TASK_QUEUE ->
+          stageChange(
+              change ->
+                  TaskQueueEditor.applyCommand(
+                      change,
+                      command.getUpdateTaskQueue(),
                       context.runtime().getClock().getWallClockMillis()));
       case KIND_NOT_SET -> {
         UnknownKinds.checkKindAbsent(command);

@@ -79,6 +79,11 @@ public enum PartitionTable {
   STOP_MESSAGE(0x32),
   /** (namespace ID): how far the pending children were checked after a restore or a declaration. */
   CHILD_CHECK(0x33),
+  /**
+   * (namespace ID, task queue, permit ID): the fairness key of an attempt under a concurrency
+   * limit.
+   */
+  ATTEMPT_SLOT(0x34),
   /** List and count indexes. */
   VISIBILITY(0x40),
   /** (namespace ID, workflow ID): the wake time of a schedule or a batch operation. */

@@ -1,0 +1,231 @@
+package dev.anabranch.server.leader.matching;
+
+import dev.anabranch.protocol.matching.TaskHint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hints of one queue at its rendezvous node. Not thread-safe.
+ *
+ * <p>The hints of one priority and fairness key form a lane, oldest first. The lanes of a priority
+ * take turns by self-clocked fair queueing: a turn moves its lane back by 1 / weight in virtual
+ * time, and a new lane starts that far behind the last turn.
+ */
+final class FairHints {
+  private static final int MAX_LANE_SIZE = 16_384;
+
+  /** The lanes share this many hints equally, and each has at least two. */
+  private static final int MAX_HINT_COUNT = 65_536;
+
+  private static final int MAX_LANE_COUNT = MAX_HINT_COUNT / 2;
+
+  /** A leader renews a hint well within this time for as long as its task waits. */
+  private static final Duration HINT_LIFETIME = Duration.ofSeconds(20);
+
+  /** A leader with many lanes renews their hints only by a scan. */
+  private static final Duration KEYED_HINT_LIFETIME = Duration.ofMinutes(5);
+
+  private static final Comparator<Lane> TURN_ORDER =
+      Comparator.<Lane>comparingDouble(lane -> lane.turnTime)
+          .thenComparingLong(lane -> lane.sequence);
+
+  private final ToDoubleFunction<TaskHint> weights;
+  private final NavigableMap<Integer, Level> levelsByPriority = new TreeMap<>();
+  private int hintCount;
+  private int laneCount;
+  private long nextSequence;
+
+  private static final class Level {
+    final Map<String, Lane> lanesByKey = new LinkedHashMap<>();
+
+    /** The lanes that are not blocked. */
+    final NavigableSet<Lane> turns = new TreeSet<>(TURN_ORDER);
+
+    double virtualTime;
+  }
+
+  private static final class Lane {
+    final NavigableMap<TaskHint, Long> offerNanosByHint = new TreeMap<>(TaskHints.ORDER);
+    double turnTime;
+    long sequence;
+  }
+
+  FairHints(ToDoubleFunction<TaskHint> weights) {
+    this.weights = weights;
+  }
+
+  int getCount() {
+    return hintCount;
+  }
+
+  boolean isEmpty() {
+    return hintCount == 0;
+  }
+
+  void addHint(TaskHint hint, long nowNanos) {
+    insertHint(hint, nowNanos, /* restoresTurn= */ false);
+  }
+
+  /** Adds a hint of {@link #takeHint} again, and gives its lane the turn back. */
+  void returnHint(TaskHint hint, long nowNanos) {
+    insertHint(hint, nowNanos, /* restoresTurn= */ true);
+  }
+
+  /**
+   * Removes and returns the next hint that {@code gate} accepts. A lane whose first hint it refuses
+   * is blocked until {@link #unblockKey} or {@link #unblockAllKeys}.
+   */
+  @Nullable TaskHint takeHint(Predicate<TaskHint> gate) {
+    for (Level level : levelsByPriority.values()) {
+      for (Lane lane = level.turns.pollFirst(); lane != null; lane = level.turns.pollFirst()) {
+        TaskHint hint = lane.offerNanosByHint.firstKey();
+        if (gate.test(hint)) {
+          endTurn(level, lane, hint);
+          return hint;
+        }
+      }
+    }
+    return null;
+  }
+
+  void unblockKey(String fairnessKey) {
+    for (Level level : levelsByPriority.values()) {
+      Lane lane = level.lanesByKey.get(fairnessKey);
+      if (lane != null) {
+        unblockLane(level, lane);
+      }
+    }
+  }
+
+  void unblockAllKeys() {
+    for (Level level : levelsByPriority.values()) {
+      level.lanesByKey.values().forEach(lane -> unblockLane(level, lane));
+    }
+  }
+
+  /** Also trims the lanes that have grown beyond their share. */
+  void removeExpiredHints(long nowNanos) {
+    removeFromLanes(
+        lane -> {
+          Duration lifetime =
+              lane.offerNanosByHint.firstKey().getFairnessKey().isEmpty()
+                  ? HINT_LIFETIME
+                  : KEYED_HINT_LIFETIME;
+          lane.offerNanosByHint.values().removeIf(nanos -> nowNanos - nanos > lifetime.toNanos());
+          trimLane(lane);
+        });
+  }
+
+  /** Removes and returns the hints that match {@code filter}. */
+  List<TaskHint> removeHints(Predicate<TaskHint> filter) {
+    List<TaskHint> hints = new ArrayList<>();
+    removeFromLanes(
+        lane ->
+            lane.offerNanosByHint.keySet().removeIf(hint -> filter.test(hint) && hints.add(hint)));
+    return hints;
+  }
+
+  /** Returns the ready time of the oldest hint of each priority, in dispatch order. */
+  SequencedMap<Integer, Long> getOldestReadyTimes() {
+    SequencedMap<Integer, Long> times = new TreeMap<>();
+    levelsByPriority.forEach(
+        (priority, level) -> {
+          for (Lane lane : level.lanesByKey.values()) {
+            times.merge(priority, lane.offerNanosByHint.firstKey().getReadyTimeMillis(), Math::min);
+          }
+        });
+    return times;
+  }
+
+  private void insertHint(TaskHint hint, long nowNanos, boolean restoresTurn) {
+    Level level = levelsByPriority.get(hint.getPriority());
+    Lane lane = level == null ? null : level.lanesByKey.get(hint.getFairnessKey());
+    if (level == null || lane == null) {
+      if (laneCount >= MAX_LANE_COUNT) {
+        return;
+      }
+      level = levelsByPriority.computeIfAbsent(hint.getPriority(), _ -> new Level());
+      lane = new Lane();
+      level.lanesByKey.put(hint.getFairnessKey(), lane);
+      laneCount++;
+      scheduleTurn(level, lane, level.virtualTime + getStride(hint));
+    }
+    if (restoresTurn) {
+      level.turns.remove(lane);
+      scheduleTurn(level, lane, lane.turnTime - getStride(hint));
+    }
+    hintCount -= lane.offerNanosByHint.size();
+    lane.offerNanosByHint.put(hint, nowNanos);
+    trimLane(lane);
+    hintCount += lane.offerNanosByHint.size();
+  }
+
+  private void endTurn(Level level, Lane lane, TaskHint hint) {
+    lane.offerNanosByHint.pollFirstEntry();
+    hintCount--;
+    level.virtualTime = Math.max(level.virtualTime, lane.turnTime);
+    if (!lane.offerNanosByHint.isEmpty()) {
+      scheduleTurn(level, lane, lane.turnTime + getStride(lane.offerNanosByHint.firstKey()));
+      return;
+    }
+    laneCount--;
+    level.lanesByKey.remove(hint.getFairnessKey());
+    if (level.lanesByKey.isEmpty()) {
+      levelsByPriority.remove(hint.getPriority());
+    }
+  }
+
+  /** A blocked lane saves up no turns. */
+  private void unblockLane(Level level, Lane lane) {
+    if (!level.turns.contains(lane)) {
+      scheduleTurn(level, lane, Math.max(lane.turnTime, level.virtualTime));
+    }
+  }
+
+  private void scheduleTurn(Level level, Lane lane, double turnTime) {
+    lane.turnTime = turnTime;
+    lane.sequence = nextSequence++;
+    level.turns.add(lane);
+  }
+
+  private double getStride(TaskHint hint) {
+    return 1 / weights.applyAsDouble(hint);
+  }
+
+  private void trimLane(Lane lane) {
+    while (lane.offerNanosByHint.size() > Math.min(MAX_LANE_SIZE, MAX_HINT_COUNT / laneCount)) {
+      lane.offerNanosByHint.pollLastEntry();
+    }
+  }
+
+  private void removeFromLanes(Consumer<Lane> removal) {
+    for (Level level : levelsByPriority.values()) {
+      for (Iterator<Lane> lanes = level.lanesByKey.values().iterator(); lanes.hasNext(); ) {
+        Lane lane = lanes.next();
+        hintCount -= lane.offerNanosByHint.size();
+        removal.accept(lane);
+        hintCount += lane.offerNanosByHint.size();
+        if (lane.offerNanosByHint.isEmpty()) {
+          lanes.remove();
+          level.turns.remove(lane);
+          laneCount--;
+        }
+      }
+    }
+    levelsByPriority.values().removeIf(level -> level.lanesByKey.isEmpty());
+  }
+}
