@@ -133,6 +133,11 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable Path populationFile;
 
   @Option(
+      names = "--complete-population",
+      description = "At the end, complete and check every workflow of FILE, and delete FILE.")
+  private boolean completesPopulation;
+
+  @Option(
       names = "--driver",
       paramLabel = "NAME",
       description =
@@ -257,7 +262,8 @@ public final class BenchCommand implements Callable<Integer> {
             duration,
             phasesPerRate,
             pollerCount,
-            new BenchOptions.Cold(meanEventCount, workerCacheSize, populationFile),
+            new BenchOptions.Cold(
+                meanEventCount, workerCacheSize, populationFile, completesPopulation),
             new BenchOptions.Background(
                 openWorkflowCount,
                 fleetSize,

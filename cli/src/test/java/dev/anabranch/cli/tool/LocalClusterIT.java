@@ -128,10 +128,13 @@ class LocalClusterIT {
   @Test
   void benchContinuesWithWorkflowsOfEarlierRun() throws IOException {
     Path population = directory.resolve("population");
-    for (int runIndex = 0; runIndex < 2; runIndex++) {
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
+      boolean isLastRun = runIndex == 2;
       JsonNode report =
           runCommand(
                   "bench",
+                  "--open-workflows=" + 10 * (runIndex + 1),
+                  "--complete-population=" + isLastRun,
                   "--dir=" + directory,
                   "--workload=cold",
                   "--size=10",
@@ -147,7 +150,12 @@ class LocalClusterIT {
 
       assertThat(report.get("phases")).hasSize(2);
       assertThat(report.get("repeatedStepCount").asInt()).isZero();
-      assertThat(population).isNotEmptyFile();
+      if (isLastRun) {
+        assertThat(report.get("checkedWorkflowCount").asInt()).isGreaterThanOrEqualTo(10);
+        assertThat(population).doesNotExist();
+      } else {
+        assertThat(population).isNotEmptyFile();
+      }
     }
   }
 

@@ -65,9 +65,17 @@ public record BenchOptions(
    *     misses
    * @param populationFile if set, the workflows stay open after the run and are listed in this
    *     file, and a run that finds the file continues with them
+   * @param completesPopulation whether the run completes and checks those workflows instead
    */
-  public record Cold(int meanEventCount, int workerCacheSize, @Nullable Path populationFile) {
+  public record Cold(
+      int meanEventCount,
+      int workerCacheSize,
+      @Nullable Path populationFile,
+      boolean completesPopulation) {
     public Cold {
+      checkArgument(
+          !completesPopulation || populationFile != null,
+          "completing a population requires its file");
       checkArgument(
           workerCacheSize >= 0, "the worker cache size must not be negative: %s", workerCacheSize);
       checkArgument(

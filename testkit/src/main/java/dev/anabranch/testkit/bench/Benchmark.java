@@ -39,6 +39,7 @@ public final class Benchmark {
   private final CacheMissCounter missCounter;
   private final ScriptClient client;
   private final PhaseMeter meter;
+  private final OpenWorkflows openWorkflows;
 
   private Benchmark(
       BenchOptions options,
@@ -55,6 +56,9 @@ public final class Benchmark {
     ledger = new StepLedger(sharedQueue != null);
     client = new ScriptClient(sites, ledger, taskQueue);
     meter = new PhaseMeter(ledger, client, sites.getFirst(), missCounter, options);
+    openWorkflows =
+        new OpenWorkflows(
+            sites, population.taskQueue() + "-open", options.background().openWorkflowCount());
   }
 
   public static BenchReport runBenchmark(BenchOptions options, Consumer<String> progress)
@@ -68,14 +72,16 @@ public final class Benchmark {
           .forEach(address -> sites.add(new SiteClient(address, options.namespace(), missCounter)));
       Benchmark benchmark = new Benchmark(options, sites, missCounter, progress);
       sites.forEach(Benchmark::checkNamespace);
-      benchmark.createOpenWorkflows(sites);
+      benchmark.createOpenWorkflows();
       if (options.background().fleetSize() > 0) {
         workers.add(benchmark.startFleet(sites.getFirst()));
       } else {
         sites.forEach(site -> workers.add(benchmark.startWorker(workers.size(), site)));
       }
       try (Closeable _ = benchmark.startTimeline()) {
-        return benchmark.client.createReport(options, benchmark.measureWithTimeout());
+        List<BenchReport.Phase> phases = benchmark.measureWithTimeout();
+        benchmark.checkOpenWorkflows();
+        return benchmark.client.createReport(options, phases);
       }
     } finally {
       workers.forEach(BenchWorker::close);
@@ -95,11 +101,18 @@ public final class Benchmark {
     return file == null ? () -> {} : ledger.getTimeline().startWriting(file);
   }
 
-  private void createOpenWorkflows(List<SiteClient> sites) throws IOException {
+  private void createOpenWorkflows() throws IOException {
     int count = options.background().openWorkflowCount();
     if (count > 0) {
       progress.accept("Creating " + count + " open workflows");
-      OpenWorkflows.createWorkflows(sites, taskQueue + "-open", count);
+      openWorkflows.createWorkflows();
+    }
+  }
+
+  private void checkOpenWorkflows() throws IOException {
+    if (options.background().openWorkflowCount() > 0 && !client.hasFailures()) {
+      progress.accept("Checking the open workflows");
+      openWorkflows.checkWorkflows(client::recordFailure);
     }
   }
 
@@ -181,6 +194,9 @@ public final class Benchmark {
     workload.restoreMembers(population.members());
     // The file is outdated from the first signal on, and a failed run must not leave it.
     Files.deleteIfExists(file);
+    if (options.cold().completesPopulation()) {
+      return measurePhases(workload);
+    }
     List<BenchReport.Phase> phases = runPhases(workload);
     if (!client.hasFailures()) {
       new Population(taskQueue, workload.listMembers()).writeTo(file);

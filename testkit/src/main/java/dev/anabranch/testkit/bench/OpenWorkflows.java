@@ -9,12 +9,17 @@ import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.StartTimerCommandAttributes;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /**
  * Fills a namespace with open workflows that no workload touches. Each has five events and waits
@@ -22,6 +27,8 @@ import java.util.List;
  */
 final class OpenWorkflows {
   private static final int CONCURRENCY = 1024;
+  private static final int SAMPLE_SIZE = 10_000;
+  private static final Duration COUNT_TIMEOUT = Duration.ofMinutes(1);
   private static final Command START_TIMER =
       Command.newBuilder()
           .setCommandType(CommandType.COMMAND_TYPE_START_TIMER)
@@ -31,14 +38,71 @@ final class OpenWorkflows {
                   .setStartToFireTimeout(Durations.fromDays(42)))
           .build();
 
-  private OpenWorkflows() {}
+  private final List<SiteClient> clients;
+  private final String name;
+  private final int count;
 
   /** {@code name} is the workflows' task queue and the prefix of their IDs. */
-  static void createWorkflows(List<SiteClient> clients, String name, int count) throws IOException {
+  OpenWorkflows(List<SiteClient> clients, String name, int count) {
+    this.clients = clients;
+    this.name = name;
+    this.count = count;
+  }
+
+  /** Keeps the workflows of an earlier run, which has started the lowest indexes. */
+  void createWorkflows() throws IOException {
+    int firstIndex = (int) Math.min(count, countRunningWorkflows());
     Parallel.runForRange(
-        count,
+        count - firstIndex,
         CONCURRENCY,
-        index -> createWorkflow(clients.get(index % clients.size()), name, name + "-" + index));
+        offset -> createWorkflow(getClient(offset), name, name + "-" + (firstIndex + offset)));
+  }
+
+  /** Counts the workflows, and reads the histories of a random sample. */
+  void checkWorkflows(Consumer<String> failureRecorder) throws IOException {
+    long runningCount = countRunningWorkflows();
+    if (runningCount < count) {
+      failureRecorder.accept(
+          "%s has %d running workflows, expected %d".formatted(name, runningCount, count));
+      return;
+    }
+    Parallel.runForRange(
+        Math.min(count, SAMPLE_SIZE),
+        CONCURRENCY,
+        sampleIndex -> {
+          String workflowId = name + "-" + ThreadLocalRandom.current().nextInt(count);
+          List<HistoryEvent> events =
+              CallRetries.callWithRetries(() -> getClient(sampleIndex).readHistory(workflowId, ""));
+          // A workflow whose first response was lost has a pending task instead of the timer.
+          boolean isExpected =
+              events.stream().anyMatch(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
+                  == events.getLast().hasTimerStartedEventAttributes();
+          if (!isExpected || events.getLast().getEventId() != events.size()) {
+            failureRecorder.accept(
+                "the history of %s ends with %s after %d events, expected a timer and no gaps"
+                    .formatted(workflowId, events.getLast().getEventType(), events.size()));
+          }
+        });
+  }
+
+  private long countRunningWorkflows() {
+    SiteClient client = clients.getFirst();
+    var request =
+        CountWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setQuery("TaskQueue = '" + name + "' AND ExecutionStatus = 'Running'")
+            .build();
+    return CallRetries.callWithRetries(
+        () ->
+            client
+                .getUncompressedService()
+                .withDeadlineAfter(COUNT_TIMEOUT)
+                .countWorkflowExecutions(request)
+                .getCount());
+  }
+
+  private SiteClient getClient(int index) {
+    return clients.get(index % clients.size());
   }
 
   private static void createWorkflow(SiteClient client, String taskQueue, String workflowId) {
