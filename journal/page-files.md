@@ -1,7 +1,7 @@
 # Replicated page files
 
 **Problem.** Each step's history passes through every level of RocksDB: 57 KB were written per step at 18 GB (`large-store.md`). A model predicts 9 KB if histories are updated in place.
-This entry covers the layer that replicates such pages. No service uses it yet, and its speed has not been measured.
+This entry covers the layer that replicates such pages. No service uses it yet.
 
 | Decision | Rejected on paper | Reason |
 | --- | --- | --- |
@@ -27,6 +27,28 @@ This entry covers the layer that replicates such pages. No service uses it yet, 
 The last result contradicts the abstract model, which had no Raft. A written page is committed, so every later leader sends its entry again. The wait stays for the case that a majority has lost data,
 and `PageFaultTest.leaderWritesNoPageBeforeItsOwnLogHasTheEntry` fails without it.
 
+## Batched writes
+
+A C program wrote random pages of 16 files on ext4, on a virtual disk of a shared 32-vCPU guest. Three runs each; the CPU is the calling process's.
+
+| Method | CPU µs per page |
+| --- | --- |
+| `pwrite` with `O_DIRECT` | 17.0, 16.8, 18.2 |
+| Through the page cache, with `sync_file_range` | 7.2, 7.0, 6.9 |
+| Linux AIO, 8 per call | 5.1, 6.0, 5.4 |
+| **Linux AIO, 32 per call** | 4.1, 3.9, 4.0 |
+| Linux AIO, 128 per call | 2.9, 3.0, 3.1 |
+| 32 per call, into space from `fallocate` | 9.5, 9.6, 9.9 |
+| 32 per call, into holes | 9.3, 10.0, 10.2 |
+
+A sync of the log waits behind the writes that the device already has, so a call has 32. `fallocate` gains nothing over a hole, so a file grows by writing zeros: a sixteenth of its size, at most 8 MiB.
+The page cache would write a checkpoint's pages in one burst. Docker's default profile forbids `io_uring`, which was not measured.
+
+In Java (`DiskBenchmark`), with the checksum, a page takes 13.4, 12.5 and 13.4 µs singly, and 4.6, 4.5 and 5.0 in batches. A read of four pages takes 26 to 28 µs.
+
+**The device is the limit of a local benchmark.** It has one queue, which serves about 75,000 requests of 4 KiB a second for all processes together, or 26,000 of 64 KiB.
+Nine replicas that each write one page per step fill 60% of it at 5,000 steps/s.
+
 ## Wrong guesses
 
 - **A copy must wait for the newest entry of its chunks,** as that of rows does. Seeds 42 and 70 deadlocked: the next leader could commit that entry only with the copying replica. Pages that are ahead of the rows are harmless, so the wait is gone.
@@ -35,6 +57,4 @@ and `PageFaultTest.leaderWritesNoPageBeforeItsOwnLogHasTheEntry` fails without i
 
 ## What remains
 
-- Each run of pages takes one system call, and files grow page by page. Linux AIO and `fallocate` are untried.
 - A copy has a fixed rate, and starts again after a restart of its receiver. Comparing checksums would let it omit unchanged pages.
-- A full disk halts the node. Nothing is lost, but nothing is refused earlier either.

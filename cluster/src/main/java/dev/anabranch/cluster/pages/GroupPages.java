@@ -46,6 +46,8 @@ public final class GroupPages {
   private long publishedCount;
   private long writtenCount;
 
+  private int batchedCount;
+
   GroupPages(PageStore store, PageFile file) {
     this.store = store;
     this.file = file;
@@ -167,8 +169,11 @@ public final class GroupPages {
     return overlapping;
   }
 
-  /** Writes what may leave the queue, each page once. Returns the number of written pages. */
-  int writeQueuedPages(long durablePosition) throws IOException {
+  /**
+   * Adds what may leave the queue to {@code batch}, each page once. Returns the number of pages.
+   * Call {@link #removeBatchedWrites} after the flush.
+   */
+  int addQueuedPages(long durablePosition, PageBatch batch) throws IOException {
     List<QueuedWrite> writes = listWritable(durablePosition);
     NavigableMap<Long, ByteString> contentByIndex = new TreeMap<>();
     for (QueuedWrite queued : writes) {
@@ -180,22 +185,29 @@ public final class GroupPages {
         splitWrite(queued.write, contentByIndex);
       }
     }
+    removeZerosAfterEnd(contentByIndex);
     for (PageSnapshot snapshot : snapshots) {
-      snapshot.preservePages(contentByIndex.keySet());
+      batch.flushPages();
+      snapshot.preservePages(contentByIndex.keySet(), batch);
     }
-    file.writePages(contentByIndex);
-    removeWritten(writes.size());
+    file.writePages(contentByIndex, batch);
+    batchedCount = writes.size();
     return contentByIndex.size();
   }
 
-  private void splitWrite(PageWrite write, Map<Long, ByteString> contentByIndex) {
+  private static void splitWrite(PageWrite write, Map<Long, ByteString> contentByIndex) {
     for (long index = write.firstPageIndex(); index < write.getEndPageIndex(); index++) {
-      ByteString content = write.getPageContent(index);
-      if (content.isEmpty() && index >= file.getPageCount() && snapshots.isEmpty()) {
-        contentByIndex.remove(index);
-      } else {
-        contentByIndex.put(index, content);
-      }
+      contentByIndex.put(index, write.getPageContent(index));
+    }
+  }
+
+  /** A snapshot must preserve a page that an earlier write of the same batch has set. */
+  private void removeZerosAfterEnd(NavigableMap<Long, ByteString> contentByIndex) {
+    while (snapshots.isEmpty()
+        && !contentByIndex.isEmpty()
+        && contentByIndex.lastKey() >= file.getPageCount()
+        && contentByIndex.lastEntry().getValue().isEmpty()) {
+      contentByIndex.pollLastEntry();
     }
   }
 
@@ -207,12 +219,13 @@ public final class GroupPages {
         .toList();
   }
 
-  private synchronized void removeWritten(int writeCount) {
+  synchronized void removeBatchedWrites() {
     int pageCount = 0;
-    for (int index = 0; index < writeCount; index++) {
+    for (int index = 0; index < batchedCount; index++) {
       pageCount += queue.remove().getPageCount();
     }
-    writtenCount += writeCount;
+    writtenCount += batchedCount;
+    batchedCount = 0;
     store.addQueuedPages(-pageCount);
   }
 

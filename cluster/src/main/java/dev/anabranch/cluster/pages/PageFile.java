@@ -4,12 +4,12 @@ import static dev.anabranch.cluster.pages.PageFormat.BLOCK_BYTES;
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.DirectChannels;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class PageFile {
   static final String DIRECTORY = "pages";
 
-  private static final int MAX_PAGES_PER_CALL = 256;
+  private static final int MAX_PAGES_PER_CALL = 64;
+  private static final ThreadLocal<ByteBuffer> READ_BUFFER =
+      ThreadLocal.withInitial(() -> DirectChannels.allocateBlocks(MAX_PAGES_PER_CALL));
+
+  private static final int GROWTH_DIVISOR = 16;
+  private static final int MIN_GROWTH_COUNT = 16;
+  private static final int MAX_GROWTH_COUNT = 2048;
+  private static final int MIN_COPIED_PAGE_COUNT = 256;
+  private static final int ZERO_PAGE_COUNT = 256;
+  private static final ByteBuffer ZERO_BLOCKS = DirectChannels.allocateBlocks(ZERO_PAGE_COUNT);
 
   private final Disk disk;
   private final String path;
@@ -63,41 +72,56 @@ final class PageFile {
     DiskFile opened = file;
     for (int index = 0; opened != null && index < storedCount; ) {
       int callCount = Math.min(storedCount - index, MAX_PAGES_PER_CALL);
-      ByteBuffer blocks = ByteBuffer.allocate(callCount * BLOCK_BYTES);
+      ByteBuffer blocks = READ_BUFFER.get().clear().limit(callCount * BLOCK_BYTES);
       try {
         opened.read((firstPageIndex + index) * BLOCK_BYTES, blocks);
       } catch (IOException exception) {
         throw new CorruptPagesException(firstPageIndex + index, callCount, exception);
       }
-      for (blocks.clear(); blocks.hasRemaining(); index++) {
+      // The file can be growing.
+      blocks.flip();
+      for (int endIndex = index + callCount; index < endIndex; index++) {
         corruptPages.set(
             index,
-            !PageFormat.decodePage(firstPageIndex + index, blocks, pages, index * PAGE_BYTES));
+            blocks.remaining() >= BLOCK_BYTES
+                && !PageFormat.decodePage(
+                    firstPageIndex + index, blocks, pages, index * PAGE_BYTES));
       }
     }
     return corruptPages;
   }
 
-  /** Writes each run of consecutive pages with one call. */
-  void writePages(SortedMap<Long, ByteString> contentByIndex) throws IOException {
-    List<Map.Entry<Long, ByteString>> pages = List.copyOf(contentByIndex.entrySet());
-    for (int start = 0; start < pages.size(); ) {
-      long firstPageIndex = pages.get(start).getKey();
-      int runLength = 1;
-      while (start + runLength < pages.size()
-          && runLength < MAX_PAGES_PER_CALL
-          && pages.get(start + runLength).getKey() == firstPageIndex + runLength) {
-        runLength++;
-      }
-      ByteBuffer blocks = ByteBuffer.allocate(runLength * BLOCK_BYTES);
-      pages
-          .subList(start, start + runLength)
-          .forEach(page -> PageFormat.encodePage(page.getKey(), page.getValue(), blocks));
-      openFile().write(firstPageIndex * BLOCK_BYTES, blocks.flip());
-      pageCount = Math.max(getPageCount(), firstPageIndex + runLength);
-      hasUnsyncedWrites = true;
-      start += runLength;
+  /** Adds the pages to {@code batch}. Flush that before any other write, sync or deletion. */
+  void writePages(SortedMap<Long, ByteString> contentByIndex, PageBatch batch) throws IOException {
+    if (contentByIndex.isEmpty()) {
+      return;
     }
+    DiskFile opened = openFile();
+    hasUnsyncedWrites = true;
+    if (contentByIndex.lastKey() >= pageCount) {
+      growFile(opened, contentByIndex.tailMap(pageCount));
+    }
+    for (Map.Entry<Long, ByteString> page : contentByIndex.entrySet()) {
+      batch.addPage(opened, page.getKey(), page.getValue());
+    }
+  }
+
+  /**
+   * Writes zeros ahead of {@code addedPages}. A write to a hole or to space from {@code fallocate}
+   * changes the file system's metadata, and takes twice the CPU. A copy fills the file itself.
+   */
+  private void growFile(DiskFile opened, SortedMap<Long, ByteString> addedPages)
+      throws IOException {
+    long endPageIndex = addedPages.lastKey() + 1;
+    if (addedPages.size() < MIN_COPIED_PAGE_COUNT) {
+      int stepCount = Math.clamp(pageCount / GROWTH_DIVISOR, MIN_GROWTH_COUNT, MAX_GROWTH_COUNT);
+      long index = Math.max(pageCount, endPageIndex - stepCount);
+      for (endPageIndex += stepCount; index < endPageIndex; index += ZERO_PAGE_COUNT) {
+        int byteCount = (int) Math.min(endPageIndex - index, ZERO_PAGE_COUNT) * BLOCK_BYTES;
+        opened.write(index * BLOCK_BYTES, ZERO_BLOCKS.slice(0, byteCount));
+      }
+    }
+    pageCount = endPageIndex;
   }
 
   void syncFile() throws IOException {

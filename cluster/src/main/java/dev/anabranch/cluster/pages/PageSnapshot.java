@@ -62,7 +62,7 @@ public final class PageSnapshot implements PageReader, AutoCloseable {
   }
 
   /** Runs on the writer's thread. A failure ends only this snapshot. */
-  void preservePages(Set<Long> pageIndexes) {
+  void preservePages(Set<Long> pageIndexes, PageBatch emptyBatch) {
     SortedMap<Long, ByteString> contentByFileIndex = new TreeMap<>();
     Map<Long, Long> addedIndexes = new HashMap<>();
     try {
@@ -74,7 +74,8 @@ public final class PageSnapshot implements PageReader, AutoCloseable {
           addedIndexes.put(pageIndex, fileIndex);
         }
       }
-      file.writePages(contentByFileIndex);
+      file.writePages(contentByFileIndex, emptyBatch);
+      emptyBatch.flushPages();
       fileIndexesByPage.putAll(addedIndexes);
     } catch (IOException | CorruptPagesException | ApiException exception) {
       if (!isClosed) {

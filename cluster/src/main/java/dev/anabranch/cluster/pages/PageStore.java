@@ -8,6 +8,7 @@ import dev.anabranch.cluster.storage.Disk;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The page files of all replicas of a node, and the thread that writes them in batches.
@@ -25,7 +27,7 @@ import java.util.function.Supplier;
  */
 public final class PageStore implements AutoCloseable {
   private static final String SNAPSHOT_PREFIX = "snapshot-";
-  private static final int BATCH_PAGE_COUNT = 128;
+  private static final int BATCH_PAGE_COUNT = 1024;
   private static final int MAX_QUEUED_PAGE_COUNT = 8192;
 
   /** A blocking task of the writer's thread. */
@@ -54,6 +56,7 @@ public final class PageStore implements AutoCloseable {
   private volatile boolean isUsed;
 
   private final Object writerLock = new Object();
+  private @Nullable PageBatch batch;
   private boolean isStopped;
 
   private PageStore(NodeRuntime runtime, Disk disk) {
@@ -139,7 +142,8 @@ public final class PageStore implements AutoCloseable {
   public void close() {
     synchronized (writerLock) {
       isStopped = true;
-      try {
+      try (PageBatch _ = batch) {
+        batch = null;
         for (GroupPages pages : groups.values()) {
           pages.getFile().closeFile();
         }
@@ -199,11 +203,20 @@ public final class PageStore implements AutoCloseable {
   }
 
   private void writeQueuedPages() throws IOException {
-    for (GroupPages pages : groups.values()) {
-      if (pages.getWrittenCount() < pages.getQueuedCount()) {
-        writtenPages.increment(pages.writeQueuedPages(durablePosition.getAsLong()));
-      }
+    List<GroupPages> changedGroups =
+        groups.values().stream()
+            .filter(pages -> pages.getWrittenCount() < pages.getQueuedCount())
+            .toList();
+    if (changedGroups.isEmpty()) {
+      return;
     }
+    PageBatch pageBatch = batch != null ? batch : new PageBatch(disk.openBlockWriter());
+    batch = pageBatch;
+    for (GroupPages pages : changedGroups) {
+      writtenPages.increment(pages.addQueuedPages(durablePosition.getAsLong(), pageBatch));
+    }
+    pageBatch.flushPages();
+    changedGroups.forEach(GroupPages::removeBatchedWrites);
   }
 
   private void syncFiles() throws IOException {

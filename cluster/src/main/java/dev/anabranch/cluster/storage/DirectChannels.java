@@ -1,6 +1,8 @@
 package dev.anabranch.cluster.storage;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -9,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens files with {@code O_DIRECT}, whose reads and writes bypass the page cache. */
-final class DirectChannels {
+public final class DirectChannels {
   /** Positions and lengths must be multiples of this. */
   static final int BLOCK_BYTES = 4096;
 
@@ -21,6 +23,11 @@ final class DirectChannels {
   }
 
   private DirectChannels() {}
+
+  /** Returns a zeroed buffer that an uncached file reads and writes without a copy. */
+  public static ByteBuffer allocateBlocks(int blockCount) {
+    return Arena.ofAuto().allocate((long) blockCount * BLOCK_BYTES, BLOCK_BYTES).asByteBuffer();
+  }
 
   /** Returns null unless the file system of {@code file} supports direct, synchronous writes. */
   static <T> @Nullable T tryOpen(Path file, Opener<T> opener) {

@@ -21,6 +21,10 @@ public interface Disk {
     return openFile(path);
   }
 
+  default BlockWriter openBlockWriter() {
+    return new BlockWriter() {};
+  }
+
   /** Returns whether only the reserve for work in progress is free. It waits for no device. */
   boolean isFull();
 

@@ -15,9 +15,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A {@link Disk} on a directory of the local file system. */
 public final class FileDisk implements Disk {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
   private static final long MAX_RESERVE_BYTES = 2L << 30;
   private static final int RESERVE_DIVISOR = 20;
 
@@ -70,7 +73,17 @@ public final class FileDisk implements Disk {
     Path file = resolvePath(path);
     FileChannel channel =
         DirectChannels.tryOpen(file, option -> FileChannel.open(file, READ, WRITE, option));
-    return channel != null ? new AlignedFile(new ChannelFile(channel)) : openFile(path);
+    return channel != null ? new AlignedFile(new ChannelFile(channel), file) : openFile(path);
+  }
+
+  @Override
+  public BlockWriter openBlockWriter() {
+    try {
+      return LinuxCalls.isSupported() ? new AioBlockWriter() : Disk.super.openBlockWriter();
+    } catch (IOException exception) {
+      LOGGER.warn("Writing pages one at a time, because {}", exception.getMessage());
+      return Disk.super.openBlockWriter();
+    }
   }
 
   @Override

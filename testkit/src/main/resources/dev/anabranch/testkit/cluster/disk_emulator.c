@@ -13,7 +13,9 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/aio_abi.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -21,6 +23,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 /* The ordinals of DiskEmulator.Failure. */
@@ -168,6 +171,11 @@ static int sync_data_file(int descriptor, const struct data_file *file, int (*sy
   return 0;
 }
 
+static bool lacks_space(const struct data_file *file, off_t offset, size_t length) {
+  return control->failure == NO_SPACE_FOR_WRITES ||
+         (control->failure == NO_SPACE_FOR_GROWTH && offset + (off_t)length > file->size);
+}
+
 static ssize_t write_data_file(int descriptor, const struct data_file *file, const void *bytes,
                                size_t length, off_t position) {
   int flags = fcntl(descriptor, F_GETFL);
@@ -175,9 +183,7 @@ static ssize_t write_data_file(int descriptor, const struct data_file *file, con
   if (position == CURRENT_POSITION) {
     offset = flags & O_APPEND ? file->size : lseek(descriptor, 0, SEEK_CUR);
   }
-  bool grows_file = offset + (off_t)length > file->size;
-  if (control->failure == NO_SPACE_FOR_WRITES ||
-      (control->failure == NO_SPACE_FOR_GROWTH && grows_file)) {
+  if (lacks_space(file, offset, length)) {
     errno = ENOSPC;
     return -1;
   }
@@ -210,6 +216,39 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t posit
 
 ssize_t pwrite(int descriptor, const void *bytes, size_t length, off_t position) {
   return pwrite64(descriptor, bytes, length, position);
+}
+
+/* Logs the writes of io_submit. The node syncs their files only after they have completed. */
+static bool log_requests(long request_count, struct iocb **requests) {
+  for (long index = 0; index < request_count; index++) {
+    const struct iocb *request = requests[index];
+    struct data_file file;
+    if (request->aio_lio_opcode == IOCB_CMD_PWRITE && find_data_file(request->aio_fildes, &file)) {
+      if (lacks_space(&file, request->aio_offset, request->aio_nbytes)) {
+        return false;
+      }
+      pthread_mutex_lock(&undo_mutex);
+      log_write(&file, request->aio_offset, request->aio_nbytes);
+      pthread_mutex_unlock(&undo_mutex);
+    }
+  }
+  return true;
+}
+
+long syscall(long number, ...) {
+  long arguments[6];
+  va_list list;
+  va_start(list, number);
+  for (int index = 0; index < 6; index++) {
+    arguments[index] = va_arg(list, long);
+  }
+  va_end(list);
+  if (number == SYS_io_submit && !log_requests(arguments[1], (struct iocb **)arguments[2])) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return GET_ORIGINAL(syscall)(number, arguments[0], arguments[1], arguments[2], arguments[3],
+                               arguments[4], arguments[5]);
 }
 
 int fsync(int descriptor) {
