@@ -1,8 +1,5 @@
 package dev.anabranch.cluster.storage;
 
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
-import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -10,7 +7,8 @@ import java.util.Arrays;
 public final class KeyBuilder {
   static final int STRING_TERMINATOR = 0;
 
-  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(96);
+  private byte[] bytes = new byte[96];
+  private int length;
 
   /** Returns the least key that is greater than every key that starts with {@code prefix}. */
   public static byte[] getPrefixEnd(byte[] prefix) {
@@ -30,14 +28,14 @@ public final class KeyBuilder {
   }
 
   public KeyBuilder addByte(int value) {
-    bytes.write(value);
+    reserveBytes(1);
+    bytes[length++] = (byte) value;
     return this;
   }
 
   /** Adds four bytes, which sort as an unsigned number. */
   public KeyBuilder addInt(int value) {
-    bytes.writeBytes(Ints.toByteArray(value));
-    return this;
+    return addLowBytes(value, Integer.BYTES);
   }
 
   /** Adds a non-negative {@code value} as a byte count followed by its significant bytes. */
@@ -45,29 +43,41 @@ public final class KeyBuilder {
     if (value < 0) {
       throw new IllegalArgumentException("value must not be negative: " + value);
     }
-    int leadingZeroBytes = Long.numberOfLeadingZeros(value) / Byte.SIZE;
-    bytes.write(Long.BYTES - leadingZeroBytes);
-    bytes.write(Longs.toByteArray(value), leadingZeroBytes, Long.BYTES - leadingZeroBytes);
-    return this;
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value) / Byte.SIZE;
+    return addByte(byteCount).addLowBytes(value, byteCount);
   }
 
   /** Adds each UTF-8 byte plus one, then a terminator. UTF-8 has no byte 0xff, so none wraps. */
   public KeyBuilder addString(String value) {
     byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
+    reserveBytes(encoded.length + 1);
     for (int index = 0; index < encoded.length; index++) {
-      encoded[index]++;
+      bytes[length + index] = (byte) (encoded[index] + 1);
     }
-    bytes.writeBytes(encoded);
-    bytes.write(STRING_TERMINATOR);
-    return this;
+    length += encoded.length;
+    return addByte(STRING_TERMINATOR);
   }
 
   public byte[] build() {
-    return bytes.toByteArray();
+    return Arrays.copyOf(bytes, length);
   }
 
   /** Returns the exclusive end of the range of keys that start with the fields added so far. */
   public byte[] buildPrefixEnd() {
     return getPrefixEnd(build());
+  }
+
+  private KeyBuilder addLowBytes(long value, int byteCount) {
+    reserveBytes(byteCount);
+    for (int index = byteCount - 1; index >= 0; index--) {
+      bytes[length++] = (byte) (value >>> (index * Byte.SIZE));
+    }
+    return this;
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (length + byteCount > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, length + byteCount));
+    }
   }
 }

@@ -69,11 +69,11 @@ record Envelope(Kind kind, int handlerId, int routingKey, long callId, ByteStrin
 
   static Envelope decodeFrame(ByteString frame) throws InvalidProtocolBufferException {
     Kind kind = decodeKind(frame);
-    ByteBuffer header = frame.asReadOnlyByteBuffer().slice();
-    header.get();
-    int handlerId = kind.hasHandlerId ? header.getInt() : 0;
-    int routingKey = kind.hasHandlerId ? header.getInt() : 0;
-    long callId = kind.hasCallId ? header.getLong() : 0;
+    int handlerId = kind.hasHandlerId ? (int) readNumber(frame, 1, Integer.BYTES) : 0;
+    int routingKey =
+        kind.hasHandlerId ? (int) readNumber(frame, 1 + Integer.BYTES, Integer.BYTES) : 0;
+    long callId =
+        kind.hasCallId ? readNumber(frame, kind.getHeaderSize() - Long.BYTES, Long.BYTES) : 0;
     return new Envelope(kind, handlerId, routingKey, callId, frame.substring(kind.getHeaderSize()));
   }
 
@@ -82,6 +82,14 @@ record Envelope(Kind kind, int handlerId, int routingKey, long callId, ByteStrin
     CodedInputStream input = payload.newCodedInput();
     input.enableAliasing(true);
     return parser.parseFrom(input);
+  }
+
+  private static long readNumber(ByteString frame, int offset, int byteCount) {
+    long number = 0;
+    for (int index = offset; index < offset + byteCount; index++) {
+      number = number << Byte.SIZE | Byte.toUnsignedInt(frame.byteAt(index));
+    }
+    return number;
   }
 
   private static Kind decodeKind(ByteString frame) throws InvalidProtocolBufferException {

@@ -51,6 +51,9 @@ public final class LostInputs {
   }
 
   private static WorkflowInput.@Nullable Builder findOperation(Transition transition) {
+    if (!mayBeOperation(transition)) {
+      return null;
+    }
     // A reset can change the override. Any other receipt names the cause of the transition.
     if (!Transitions.getInputIds(transition).stream().allMatch(InputIds::isOverride)) {
       return null;
@@ -80,6 +83,19 @@ public final class LostInputs {
     return DeletionHandler.beginsDeletion(termination)
         ? createInput(InputIds.forDeletion(transition.getRunId()), termination)
         : findActivityChanges(transition);
+  }
+
+  /** Every transition passes here, and those of a step have none of these records. */
+  private static boolean mayBeOperation(Transition transition) {
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasRunStarted()
+          || record.hasRunDeleted()
+          || record.hasActivityModified()
+          || record.getEvent().hasWorkflowExecutionTerminatedEventAttributes()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static WorkflowInput.@Nullable Builder findActivityChanges(Transition transition) {

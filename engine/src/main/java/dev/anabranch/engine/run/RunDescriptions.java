@@ -117,6 +117,9 @@ public final class RunDescriptions {
 
   /** Returns the elements of {@code TemporalPauseInfo}: one for each type of paused activity. */
   public static List<String> listPauseInfo(RunState run) {
+    if (Runs.findIndex(run.getActivitiesList(), PendingActivity::hasPause) < 0) {
+      return List.of();
+    }
     return run.getActivitiesList().stream()
         .filter(PendingActivity::hasPause)
         .map(

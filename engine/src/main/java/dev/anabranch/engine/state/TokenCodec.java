@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -21,18 +22,20 @@ public final class TokenCodec {
   private TokenCodec() {}
 
   public static ByteString encodeToken(Message token) {
-    ByteString fields = token.toByteString();
-    return createPrefix(fields).concat(fields);
+    byte[] fields = token.toByteArray();
+    ByteBuffer bytes = ByteBuffer.allocate(PREFIX_BYTES + fields.length);
+    bytes.put(CHECKSUM_TAG).putInt(computeChecksum(fields, 0)).put(fields);
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
   }
 
   public static <T extends Message> T decodeToken(Parser<T> parser, ByteString bytes)
       throws InvalidProtocolBufferException {
     if (bytes.size() >= PREFIX_BYTES && bytes.byteAt(0) == CHECKSUM_TAG) {
-      ByteString fields = bytes.substring(PREFIX_BYTES);
-      if (!bytes.startsWith(createPrefix(fields))) {
+      byte[] array = bytes.toByteArray();
+      if (ByteBuffer.wrap(array).getInt(1) != computeChecksum(array, PREFIX_BYTES)) {
         throw new InvalidProtocolBufferException("its checksum does not match");
       }
-      return parser.parseFrom(fields);
+      return parser.parseFrom(array, PREFIX_BYTES, array.length - PREFIX_BYTES);
     }
     T token = parser.parseFrom(bytes);
     if (bytes.isEmpty()
@@ -43,13 +46,9 @@ public final class TokenCodec {
     return token;
   }
 
-  private static ByteString createPrefix(ByteString fields) {
+  private static int computeChecksum(byte[] bytes, int offset) {
     CRC32C checksum = new CRC32C();
-    checksum.update(fields.toByteArray());
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(PREFIX_BYTES)
-            .put(CHECKSUM_TAG)
-            .putInt((int) checksum.getValue())
-            .array());
+    checksum.update(bytes, offset, bytes.length - offset);
+    return (int) checksum.getValue();
   }
 }

@@ -149,7 +149,10 @@ final class ExecutionCalls {
     return router.callWorkflow(
         WorkflowMethods.SIGNAL,
         resolveKey(request.getNamespace(), request.getWorkflowExecution()),
-        request.toBuilder().setRequestId(router.ensureRequestId(request.getRequestId())).build(),
+        // An unchanged request is forwarded as the bytes that the client sent.
+        request.getRequestId().isEmpty()
+            ? request.toBuilder().setRequestId(router.ensureRequestId("")).build()
+            : request,
         context);
   }
 

@@ -29,6 +29,9 @@ final class QueryResultLimit {
   /** Returns {@code request} itself if every result is within the limit. */
   static RespondWorkflowTaskCompletedRequest limitResults(
       RespondWorkflowTaskCompletedRequest request) {
+    if (request.getQueryResultsCount() == 0) {
+      return request;
+    }
     Map<String, WorkflowQueryResult> oversizedResults =
         Maps.filterValues(
             request.getQueryResultsMap(),

@@ -14,11 +14,13 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RefusalCheckpoint;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.PollClaim;
@@ -428,10 +430,14 @@ public final class WorkflowRouter {
 
     private static void deliverTasks(List<PollClaim> claims, WorkflowReply reply) {
       for (PollClaim claim : claims) {
-        reply.getTasksList().stream()
-            .filter(task -> task.getClaimId().equals(claim.getPoller().getClaimId()))
-            .findFirst()
-            .ifPresentOrElse(claim::deliverTask, claim::releasePoll);
+        String claimId = claim.getPoller().getClaimId();
+        StartedTask task =
+            Runs.findFirst(reply.getTasksList(), each -> each.getClaimId().equals(claimId));
+        if (task == null) {
+          claim.releasePoll();
+        } else {
+          claim.deliverTask(task);
+        }
       }
     }
 

@@ -20,6 +20,7 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -89,15 +90,17 @@ final class WorkflowTaskCalls {
   private static List<QueueKey> listActivityQueues(
       WorkflowKey key, RespondWorkflowTaskCompletedRequest request) {
     String versionId = VersionIds.fromOptions(request.getDeploymentOptions());
-    return request.getCommandsList().stream()
-        .filter(Command::hasScheduleActivityTaskCommandAttributes)
-        .map(Command::getScheduleActivityTaskCommandAttributes)
-        .filter(activity -> !activity.getRequestEagerExecution())
-        .limit(MAX_RESERVED_POLL_COUNT)
-        .map(
-            activity ->
-                QueueKey.forActivities(key.namespaceId(), activity.getTaskQueue().getName())
-                    .withVersion(versionId))
-        .toList();
+    List<QueueKey> queues = new ArrayList<>(0);
+    for (Command command : request.getCommandsList()) {
+      var activity = command.getScheduleActivityTaskCommandAttributes();
+      if (command.hasScheduleActivityTaskCommandAttributes()
+          && !activity.getRequestEagerExecution()
+          && queues.size() < MAX_RESERVED_POLL_COUNT) {
+        queues.add(
+            QueueKey.forActivities(key.namespaceId(), activity.getTaskQueue().getName())
+                .withVersion(versionId));
+      }
+    }
+    return queues;
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.Ropes;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
@@ -72,7 +73,7 @@ public final class StartedTasks {
         .setClaimId(claimId)
         .setKind(kind)
         .setTaskToken(token)
-        .setResponse(response.toByteString())
+        .setResponse(Ropes.serializeMessage(response))
         .build();
   }
 

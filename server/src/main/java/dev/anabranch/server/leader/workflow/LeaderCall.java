@@ -13,6 +13,7 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.Ropes;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -261,9 +262,13 @@ public final class LeaderCall {
       return completedFuture(
           WorkflowReply.newBuilder().setWithheldResponseBytes(responseBytes).build());
     }
-    WorkflowReply.Builder reply = WorkflowReply.newBuilder().setResponse(response.toByteString());
+    WorkflowReply.Builder reply =
+        WorkflowReply.newBuilder().setResponse(Ropes.serializeMessage(response));
     if (confirmationWait != null) {
       reply.setConfirmationWaitNanos(confirmationWait.getElapsedNanos());
+    }
+    if (startedTasks.isEmpty()) {
+      return completedFuture(reply.build());
     }
     CompletableFuture<WorkflowReply.Builder> result = completedFuture(reply);
     for (CompletableFuture<StartedTask> task : startedTasks) {

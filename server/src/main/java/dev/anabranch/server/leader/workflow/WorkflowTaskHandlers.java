@@ -8,6 +8,7 @@ import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.task.WorkflowTaskCompletion;
 import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
@@ -93,8 +94,9 @@ final class WorkflowTaskHandlers {
       return repeatTask(call, update, token);
     }
     call.getTaskStarter().getMissPredictor().recordTaskCompletion(call.getKey());
-    if (request.getCommandsList().stream()
-        .anyMatch(Command::hasRequestCancelActivityTaskCommandAttributes)) {
+    if (Runs.findIndex(
+            request.getCommandsList(), Command::hasRequestCancelActivityTaskCommandAttributes)
+        >= 0) {
       update.salvageWaitingSteps();
     }
     // A worker at another site keeps the run only to finish a local activity.
