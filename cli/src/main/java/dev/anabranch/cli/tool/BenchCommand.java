@@ -1,5 +1,7 @@
 package dev.anabranch.cli.tool;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.testkit.bench.BenchOptions;
 import dev.anabranch.testkit.bench.BenchReport;
@@ -9,6 +11,7 @@ import dev.anabranch.testkit.bench.LatencyChart;
 import dev.anabranch.testkit.bench.RateSearch;
 import dev.anabranch.testkit.bench.WorkloadKind;
 import dev.anabranch.testkit.client.SiteClient;
+import dev.anabranch.testkit.cluster.ClusterOptions;
 import dev.anabranch.testkit.cluster.ClusterStatus;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import java.io.IOException;
@@ -199,6 +202,12 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable Integer coreCount;
 
   @Option(
+      names = "--release",
+      paramLabel = "DIR",
+      description = "With --cores: run the nodes of this built release, for a comparison.")
+  private @Nullable Path releaseDirectory;
+
+  @Option(
       names = "--search",
       description = "Continue after the last rate, and find the highest with a p99 of 50 ms.")
   private boolean searchesRate;
@@ -224,19 +233,27 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     LoadGeneratorHeap.setSoftLimit();
     if (coreCount == null) {
+      checkArgument(releaseDirectory == null, "--release requires --cores");
       return runBenchmark(clusterDirectory == null ? null : LocalCluster.open(clusterDirectory));
     }
     searchesRate = true;
     WorkDirectory directory = WorkDirectory.create(clusterDirectory, "bench");
     int exitCode;
     try (ConfinedCluster confined =
-        new ConfinedCluster(directory.path(), coreCount, nodeOptions::applyTo)) {
+        new ConfinedCluster(directory.path(), coreCount, this::configureCluster)) {
       exitCode = runBenchmark(confined.getCluster());
     }
     if (exitCode == ExitCode.OK) {
       directory.deleteIfTemporary();
     }
     return exitCode;
+  }
+
+  private void configureCluster(ClusterOptions.Builder options) {
+    nodeOptions.applyTo(options);
+    if (releaseDirectory != null) {
+      options.setInitialRelease(releaseDirectory);
+    }
   }
 
   private int runBenchmark(@Nullable LocalCluster cluster) throws IOException {

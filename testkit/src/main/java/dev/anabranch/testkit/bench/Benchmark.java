@@ -64,19 +64,23 @@ public final class Benchmark {
   public static BenchReport runBenchmark(BenchOptions options, Consumer<String> progress)
       throws IOException {
     List<SiteClient> sites = new ArrayList<>();
+    List<SiteClient> workerConnections = new ArrayList<>();
     List<BenchWorker> workers = new ArrayList<>();
     CacheMissCounter missCounter = new CacheMissCounter();
     try {
-      options
-          .addresses()
-          .forEach(address -> sites.add(new SiteClient(address, options.namespace(), missCounter)));
+      options.addresses().forEach(address -> sites.add(connectTo(address, options, missCounter)));
       Benchmark benchmark = new Benchmark(options, sites, missCounter, progress);
       sites.forEach(Benchmark::checkNamespace);
       benchmark.createOpenWorkflows();
       if (options.background().fleetSize() > 0) {
         workers.add(benchmark.startFleet(sites.getFirst()));
       } else {
-        sites.forEach(site -> workers.add(benchmark.startWorker(workers.size(), site)));
+        for (String address : options.addresses()) {
+          // As in production, a worker's polls do not share a connection with the signals.
+          SiteClient connection = connectTo(address, options, missCounter);
+          workerConnections.add(connection);
+          workers.add(benchmark.startWorker(workers.size(), connection, sites.get(workers.size())));
+        }
       }
       try (Closeable _ = benchmark.startTimeline()) {
         List<BenchReport.Phase> phases = benchmark.measureWithTimeout();
@@ -85,8 +89,17 @@ public final class Benchmark {
       }
     } finally {
       workers.forEach(BenchWorker::close);
+      workerConnections.forEach(SiteClient::close);
       sites.forEach(SiteClient::close);
     }
+  }
+
+  private static SiteClient connectTo(
+      String address, BenchOptions options, CacheMissCounter missCounter) {
+    // The last interceptor is the outermost, so missCounter receives parsed responses.
+    return options.driver() == BenchOptions.Driver.PROTOCOL
+        ? new SiteClient(address, options.namespace(), new SingleWakeUpInterceptor(), missCounter)
+        : new SiteClient(address, options.namespace(), missCounter);
   }
 
   /** Reports a wrong address or namespace at once, where the SDK would retry for a minute. */
@@ -116,12 +129,14 @@ public final class Benchmark {
     }
   }
 
-  private BenchWorker startWorker(int workerIndex, SiteClient site) {
+  private BenchWorker startWorker(int workerIndex, SiteClient site, SiteClient historySite) {
     return switch (options.driver()) {
       case SDK -> new SdkWorker(site, ledger, getWorkerSettings(), /* scalesPollers= */ false);
       case AUTOSCALING ->
           new SdkWorker(site, ledger, getWorkerSettings(), /* scalesPollers= */ true);
-      case PROTOCOL -> new ProtocolWorker(workerIndex, site, ledger, getWorkerSettings());
+      case PROTOCOL ->
+          new ProtocolWorker(
+              workerIndex, historySite, site.getWorkflowService(), ledger, getWorkerSettings());
     };
   }
 
