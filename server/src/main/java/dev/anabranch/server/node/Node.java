@@ -150,16 +150,20 @@ public final class Node implements AutoCloseable {
   }
 
   private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {
-    return new ReplicationContext(
-        runtime,
-        membership.getTopology(),
-        membership.getRouter(),
-        failover.getDirectory(),
-        failover.getDirectoryClient(),
-        failover.getAuthority(),
-        new ReplicationMetrics(runtime.getMeterRegistry()),
-        config.replication().logLimit().bytes(),
-        new ConcurrentHashMap<>());
+    var context =
+        new ReplicationContext(
+            runtime,
+            membership.getTopology(),
+            transport,
+            membership.getRouter(),
+            failover.getDirectory(),
+            failover.getDirectoryClient(),
+            failover.getAuthority(),
+            new ReplicationMetrics(runtime.getMeterRegistry()),
+            config.replication().logLimit().bytes(),
+            new ConcurrentHashMap<>());
+    context.subscribeToLinkClaims();
+    return context;
   }
 
   private void wireAdmin(NodeRuntime runtime, NodeConfig config) {

@@ -77,9 +77,6 @@ class UnattendedFailoverTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A burst fills the queue of a slow link before any delay shows",
-      withExceptions = AssertionError.class)
   void siteKeepsItsLeaseIfItsLinksSuddenlyCarryAFractionOfItsWrites() {
     assertNoFailoverUnderLoad(/* bytesPerSecond= */ 30_000, Duration.ofMillis(10));
   }

@@ -7,23 +7,32 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * The uncompressed bytes that a node may have in flight to one site, so that the queue of the link
  * stays short. A backlog then waits at the sender, where {@link LinkScheduler} can order it.
  *
- * <p>The signal is the least round-trip time of a round, which one slow node cannot raise. While it
- * is below the target, the window grows until it limits nothing. Not thread-safe. See
- * journal/replication-priority.md.
+ * <p>The signal is the least round-trip time of a round, which one slow node cannot raise. The
+ * window grows only to a multiple of what the link has carried without a queue, so that a burst
+ * cannot delay the renewal of a lease. Not thread-safe. See journal/replication-priority.md.
  */
 final class CongestionWindow {
   static final long MIN_BYTES = 16 << 10;
-  static final long MAX_BYTES = 1L << 32;
+
+  /** The window's limit, as a multiple of the bytes that have been in flight. */
+  static final int HEADROOM_FACTOR = 4;
+
+  private static final long INITIAL_BYTES = 32 << 10;
+
+  /** For this time after a decrease, the window grows only once per round. */
+  private static final long CONGESTION_NANOS = SECONDS.toNanos(10);
 
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(200);
 
   /** Added at the minimum window, and less at larger ones, so that those back off first. */
-  private static final long FAIRNESS_EXTRA_NANOS = MILLISECONDS.toNanos(300);
+  private static final long FAIRNESS_EXTRA_NANOS = MILLISECONDS.toNanos(200);
 
   private static final long MIN_SAMPLING_NANOS = MILLISECONDS.toNanos(200);
 
-  /** Other nodes back off at their lower target, so a node with priority gets most of the link. */
-  private static final long PRIORITY_EXTRA_NANOS = MILLISECONDS.toNanos(400);
+  /** This share of a node's lag is added to its target, so that the lags of the nodes converge. */
+  private static final long LAG_DIVISOR = 100;
+
+  private static final long MAX_LAG_EXTRA_NANOS = MILLISECONDS.toNanos(300);
 
   /** The baseline is the least round trip of two such periods, so it follows a slower route. */
   private static final long BASELINE_PERIOD_NANOS = SECONDS.toNanos(60);
@@ -31,27 +40,38 @@ final class CongestionWindow {
   private static final long DRAIN_INTERVAL_MILLIS = 30_000;
   private static final long DRAIN_DURATION_MILLIS = 1_500;
 
+  /** After a drain, the queue is short although the windows are large enough. */
+  private static final long REFILL_NANOS = MILLISECONDS.toNanos(500);
+
   /** Added to each increase, so that the windows of the nodes that share a link converge. */
   private static final long ADDITIVE_BYTES = 4 << 10;
+
+  /** The window of a congested link does not grow in a round that has used less. */
+  private static final double MIN_USED_SHARE = 0.75;
 
   private static final double MIN_DECREASE_FACTOR = 0.25;
   private static final double MAX_DECREASE_FACTOR = 0.75;
 
-  private long windowBytes = MAX_BYTES;
+  private long windowBytes = INITIAL_BYTES;
   private long inFlightBytes;
   private long baselineNanos = Long.MAX_VALUE;
   private long nextBaselineNanos = Long.MAX_VALUE;
   private long periodStartNanos;
+  private long periodPeakBytes;
+  private long congestionEndNanos;
+  private long refillEndNanos;
 
   private long roundStartNanos;
   private long roundEndNanos;
   private long roundPeakBytes;
-  private boolean roundHasPriority;
+  private long roundLagNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
 
   CongestionWindow(long nowNanos) {
     this.roundStartNanos = nowNanos;
     this.periodStartNanos = nowNanos;
+    this.congestionEndNanos = nowNanos;
+    this.refillEndNanos = nowNanos;
   }
 
   long getWindowBytes() {
@@ -62,9 +82,25 @@ final class CongestionWindow {
    * Returns whether all nodes of a congested link now let its queue drain, so that the baseline
    * does not come to include it. With clocks that disagree, the window grows instead.
    */
-  boolean isDraining(long wallClockMillis) {
-    return windowBytes < MAX_BYTES
-        && Math.floorMod(wallClockMillis, DRAIN_INTERVAL_MILLIS) < DRAIN_DURATION_MILLIS;
+  boolean isDraining(long nowNanos, long wallClockMillis) {
+    boolean isDraining =
+        isCongested(nowNanos)
+            && Math.floorMod(wallClockMillis, DRAIN_INTERVAL_MILLIS) < DRAIN_DURATION_MILLIS;
+    if (isDraining) {
+      refillEndNanos = nowNanos + REFILL_NANOS;
+    }
+    return isDraining;
+  }
+
+  long getInFlightBytes() {
+    return inFlightBytes;
+  }
+
+  /** Records that a call took {@code delayNanos} behind {@code precedingBytes} in flight. */
+  void recordDelivery(long precedingBytes, long delayNanos, long nowNanos) {
+    if (!isCongested(nowNanos) && delayNanos - TARGET_QUEUE_NANOS / 2 < baselineNanos) {
+      windowBytes = Math.max(windowBytes, HEADROOM_FACTOR * precedingBytes);
+    }
   }
 
   void addInFlightBytes(long byteCount) {
@@ -72,8 +108,8 @@ final class CongestionWindow {
     roundPeakBytes = Math.max(roundPeakBytes, inFlightBytes);
   }
 
-  void recordPriority() {
-    roundHasPriority = true;
+  void recordLag(long lagMillis) {
+    roundLagNanos = Math.max(roundLagNanos, MILLISECONDS.toNanos(lagMillis));
   }
 
   /** Records a response, of whose delay the receiver itself caused {@code processingNanos}. */
@@ -86,15 +122,23 @@ final class CongestionWindow {
       roundEndNanos = nowNanos + MIN_SAMPLING_NANOS;
     }
     minRoundTripNanos = Math.clamp(nowNanos - sendNanos - processingNanos, 1, minRoundTripNanos);
+    baselineNanos = Math.min(baselineNanos, minRoundTripNanos);
     if (nowNanos - roundEndNanos >= 0) {
       finishRound(nowNanos);
     }
   }
 
+  boolean isCongested(long nowNanos) {
+    return nowNanos - congestionEndNanos < 0;
+  }
+
   private void finishRound(long nowNanos) {
     nextBaselineNanos = Math.min(nextBaselineNanos, minRoundTripNanos);
-    baselineNanos = Math.min(baselineNanos, minRoundTripNanos);
+    periodPeakBytes = Math.max(periodPeakBytes, roundPeakBytes);
     if (nowNanos - periodStartNanos > BASELINE_PERIOD_NANOS) {
+      windowBytes =
+          Math.min(windowBytes, Math.max(INITIAL_BYTES, HEADROOM_FACTOR * periodPeakBytes));
+      periodPeakBytes = 0;
       baselineNanos = nextBaselineNanos;
       nextBaselineNanos = Long.MAX_VALUE;
       periodStartNanos = nowNanos;
@@ -103,19 +147,24 @@ final class CongestionWindow {
         baselineNanos
             + TARGET_QUEUE_NANOS
             + (long) (FAIRNESS_EXTRA_NANOS * Math.sqrt((double) MIN_BYTES / windowBytes));
-    targetNanos += roundHasPriority ? PRIORITY_EXTRA_NANOS : 0;
+    targetNanos += Math.min(roundLagNanos / LAG_DIVISOR, MAX_LAG_EXTRA_NANOS);
     double targetRatio = (double) targetNanos / minRoundTripNanos;
     double freeQueueShare =
         (double) (targetNanos - minRoundTripNanos) / (targetNanos - baselineNanos);
-    double nextBytes =
-        targetRatio < 1
-            ? Math.min(windowBytes, roundPeakBytes)
-                * Math.clamp(targetRatio, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR)
-            : windowBytes * (1 + freeQueueShare) + ADDITIVE_BYTES;
-    windowBytes = Math.clamp((long) nextBytes, MIN_BYTES, MAX_BYTES);
+    if (targetRatio < 1) {
+      double factor = Math.clamp(targetRatio, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
+      windowBytes = Math.max(MIN_BYTES, (long) (Math.min(windowBytes, roundPeakBytes) * factor));
+      congestionEndNanos = nowNanos + CONGESTION_NANOS;
+    } else if (!isCongested(nowNanos)
+        || (roundPeakBytes >= windowBytes * MIN_USED_SHARE
+            && roundStartNanos - refillEndNanos >= 0)) {
+      long increasedBytes = (long) (windowBytes * (1 + freeQueueShare)) + ADDITIVE_BYTES;
+      windowBytes =
+          Math.max(windowBytes, Math.min(increasedBytes, HEADROOM_FACTOR * roundPeakBytes));
+    }
     roundStartNanos = nowNanos;
     roundPeakBytes = inFlightBytes;
-    roundHasPriority = false;
+    roundLagNanos = 0;
     minRoundTripNanos = Long.MAX_VALUE;
   }
 }

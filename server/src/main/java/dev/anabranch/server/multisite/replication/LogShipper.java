@@ -7,7 +7,9 @@ import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.multisite.replication.SegmentPermits.Permit;
+import dev.anabranch.server.partition.Confirmations;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -213,7 +215,8 @@ final class LogShipper {
         return;
       }
       isPaused = true;
-      Permit permit = peer.getSegmentPermits().requestPermit(getReadBytes());
+      Permit permit =
+          peer.getSegmentPermits().requestPermit(getReadBytes(), lagTracker.getLagMillis());
       awaitedPermit = permit;
       applyPriority();
       permit.awaitLink(() -> reserveMemory(firstSequence, permit));
@@ -223,6 +226,9 @@ final class LogShipper {
       boolean hasPriority = hasPriority() && peer.acceptsEntries(log.getNamespaceId());
       if (hasPriority) {
         window.openFully();
+        if (lagTracker.getLagMillis() >= Confirmations.MAX_CONFIRMATION_LAG.toMillis()) {
+          session.context().claimLink(peer.getSite());
+        }
         if (awaitedPermit != null) {
           awaitedPermit.raisePriority();
         }
@@ -295,7 +301,13 @@ final class LogShipper {
               && segment.getEnd().getByteCount() - acknowledged.getByteCount() <= MAX_HEDGE_BYTES;
       boolean isFull = segmentBytes >= Math.min(SEGMENT_BYTES, permit.getMaxBytes());
       CompletableFuture<ShipResponse> call = callShip(segment, isHedged);
-      permit.trackCall(call, segmentBytes);
+      permit.trackCall(
+          call,
+          segmentBytes,
+          response ->
+              response.hasProcessingNanos()
+                  ? OptionalLong.of(response.getProcessingNanos())
+                  : OptionalLong.empty());
       awaitResponse(call, new SentSegment(lastSequence, segmentBytes, permit));
       if (isHedged) {
         sendHedge();

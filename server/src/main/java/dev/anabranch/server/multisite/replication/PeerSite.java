@@ -91,10 +91,6 @@ final class PeerSite {
     return site;
   }
 
-  BacklogWindow getBacklogWindow() {
-    return backlogWindow;
-  }
-
   SegmentPermits getSegmentPermits() {
     return segmentPermits;
   }
@@ -415,11 +411,13 @@ final class PeerSite {
 
   private void callExchange(SiteWatermarks request, Consumer<SiteWatermarks> onResponse) {
     long startNanos = session.getMonotonicNanos();
+    Runnable finishProbe = segmentPermits.startProbe();
     session.continueWith(
         session.callPeer(
             site, ReplicationMethods.EXCHANGE_WATERMARKS, request, timeouts.getExchangeTimeout()),
         response -> {
           timeouts.recordExchange(startNanos);
+          finishProbe.run();
           onResponse.accept(response);
         },
         error -> {

@@ -1,6 +1,8 @@
 package dev.anabranch.server.multisite.replication;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.StringValue;
+import dev.anabranch.cluster.transport.PeerMessageType;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.replication.AwaitSegmentRequest;
@@ -23,6 +25,11 @@ final class ReplicationMethods {
           TrafficClass.REPLICATION,
           ShipRequest.parser(),
           ShipResponse.parser());
+
+  /** Inside a site. Names the site at the other end of the link. */
+  static final PeerMessageType<StringValue> CLAIM_LINK =
+      new PeerMessageType<>("replication.claim-link", TrafficClass.CONTROL, StringValue.parser());
+
   static final PeerMethod<AwaitSegmentRequest, ShipResponse> AWAIT_SEGMENT =
       new PeerMethod<>(
           "replication.await",

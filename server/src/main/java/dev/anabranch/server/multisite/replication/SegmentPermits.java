@@ -1,16 +1,17 @@
 package dev.anabranch.server.multisite.replication;
 
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.protocol.replication.ShipResponse;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the segments of one partition hold of the node's budgets for one site: a part of the link,
- * and memory if they are read from the store. Confined to the partition's loop.
+ * What the segments and snapshot pages of one partition hold of the node's budgets for one site: a
+ * part of the link, and memory if they are read from the store. Confined to the partition's loop.
  */
 final class SegmentPermits {
   private final ReplicationSession session;
@@ -25,10 +26,15 @@ final class SegmentPermits {
   }
 
   /** The session must be open. */
-  Permit requestPermit(int maxBytes) {
-    Permit permit = new Permit(scheduler.requestPermit(maxBytes));
+  Permit requestPermit(int maxBytes, long lagMillis) {
+    Permit permit = new Permit(scheduler.requestPermit(maxBytes, lagMillis));
     permits.add(permit);
     return permit;
+  }
+
+  /** See {@link LinkScheduler#startProbe}. */
+  Runnable startProbe() {
+    return scheduler.startProbe();
   }
 
   void close() {
@@ -66,7 +72,8 @@ final class SegmentPermits {
     }
 
     /** The link is free at the first response. The memory is held until the segment is stored. */
-    void trackCall(CompletableFuture<ShipResponse> call, int segmentBytes) {
+    <R> void trackCall(
+        CompletableFuture<R> call, int segmentBytes, Function<R, OptionalLong> processingNanos) {
       if (memory != null) {
         memory.setByteCount(segmentBytes);
       }
@@ -75,8 +82,8 @@ final class SegmentPermits {
       Futures.handleOutcome(
           call,
           (response, failure) -> {
-            if (failure == null && response.hasProcessingNanos()) {
-              link.recordResponse(response.getProcessingNanos());
+            if (failure == null) {
+              link.recordResponse(processingNanos.apply(response));
             }
             link.releaseBytes();
           });

@@ -42,11 +42,16 @@ final class SnapshotTransferReceiver {
     if (request.getPageIndex() == 0) {
       return admitTransfer(request.getNamespaceId(), request.getTransferId());
     }
+    long startNanos = session.getMonotonicNanos();
     return getQueue(request)
         .addPage(request)
         .thenCompose(
-            _ ->
-                confirmAndRespond(request.getNamespaceId(), SnapshotTransferResponse.newBuilder()));
+            _ -> confirmAndRespond(request.getNamespaceId(), SnapshotTransferResponse.newBuilder()))
+        .thenApply(
+            response ->
+                response.toBuilder()
+                    .setProcessingNanos(session.getMonotonicNanos() - startNanos)
+                    .build());
   }
 
   CompletableFuture<Empty> receiveKeepalive(SnapshotTransferRequest request) {

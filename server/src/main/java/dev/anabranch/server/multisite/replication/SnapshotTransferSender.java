@@ -8,15 +8,15 @@ import dev.anabranch.protocol.replication.SnapshotTransferPage;
 import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 import dev.anabranch.protocol.replication.Watermark;
-import dev.anabranch.server.multisite.replication.BacklogWindow.Permit;
+import dev.anabranch.server.multisite.replication.SegmentPermits.Permit;
 import dev.anabranch.server.multisite.replication.TransitionSink.NamespaceSnapshotPage;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.PartitionTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,8 +75,8 @@ final class SnapshotTransferSender {
   }
 
   private void requestAdmission() {
-    sendPage(
-        encodePage(0, SnapshotTransferPage.getDefaultInstance()),
+    session.continueWith(
+        sendPage(encodePage(0, SnapshotTransferPage.getDefaultInstance())),
         this::handleAdmission,
         result::completeExceptionally);
   }
@@ -193,17 +193,11 @@ final class SnapshotTransferSender {
         .build();
   }
 
-  private void sendPage(
-      SnapshotTransferRequest page,
-      Consumer<SnapshotTransferResponse> onStored,
-      Consumer<ApiException> onFailure) {
+  private CompletableFuture<SnapshotTransferResponse> sendPage(SnapshotTransferRequest page) {
     long fenceVersion = peer.getRequiredFenceVersion(page.getNamespaceId());
     SnapshotTransferRequest request = page.toBuilder().setFenceVersion(fenceVersion).build();
-    session.continueWith(
-        session.callPeer(
-            peer.getSite(), ReplicationMethods.TRANSFER_SNAPSHOT, request, CALL_TIMEOUT),
-        onStored,
-        onFailure);
+    return session.callPeer(
+        peer.getSite(), ReplicationMethods.TRANSFER_SNAPSHOT, request, CALL_TIMEOUT);
   }
 
   /** Reads and compresses the next page, off the loop, while earlier ones are in flight. */
@@ -239,18 +233,23 @@ final class SnapshotTransferSender {
 
     private void readNextPage() {
       if (result.isDone()
+          || !session.leader().isOpen()
           || nextPosition.isEmpty()
           || pageCount - storedPageCount >= getWindowSize()) {
         return;
       }
       SnapshotPlan.Position position = nextPosition.orElseThrow();
       nextPosition = Optional.empty();
-      peer.getBacklogWindow().acquirePermit(permit -> readPage(position, permit));
+      Permit permit =
+          peer.getSegmentPermits()
+              .requestPermit(TransitionSink.MAX_SNAPSHOT_PAGE_BYTES, /* lagMillis= */ 0);
+      permit.awaitLink(() -> permit.awaitMemory(() -> readPage(position, permit)));
     }
 
     private void readPage(SnapshotPlan.Position position, Permit permit) {
       session.continueWith(
-          sink.readSnapshotPage(namespaceId, position.cursor(), isIncremental),
+          sink.readSnapshotPage(
+              namespaceId, position.cursor(), isIncremental, permit.getMaxBytes()),
           rows -> sendRows(position, rows, permit),
           error -> failPage(permit, error));
     }
@@ -277,9 +276,16 @@ final class SnapshotTransferSender {
           request -> {
             nextPosition = position.advancePast(rows);
             boolean isLast = nextPosition.isEmpty();
-            permit.setByteCount(MessageCodec.getDecompressedSize(request.getCompressedPage()));
-            sendPage(
-                request,
+            CompletableFuture<SnapshotTransferResponse> call = sendPage(request);
+            permit.trackCall(
+                call,
+                Math.toIntExact(MessageCodec.getDecompressedSize(request.getCompressedPage())),
+                response ->
+                    response.hasProcessingNanos()
+                        ? OptionalLong.of(response.getProcessingNanos())
+                        : OptionalLong.empty());
+            session.continueWith(
+                call,
                 response -> {
                   permit.releaseBytes();
                   handleStoredPage(pageIndex, response, isLast);

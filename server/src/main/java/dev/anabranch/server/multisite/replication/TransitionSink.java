@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The partition's history trees, as replication uses them. Called on the partition's loop. */
 public interface TransitionSink {
+  int MAX_SNAPSHOT_PAGE_BYTES = 1 << 20;
+
   /**
    * Starts the reads that {@link #storeReplicatedTransition} will need for {@code transitions},
    * which follow next.
@@ -34,7 +36,7 @@ public interface TransitionSink {
    * workflows in the {@link ChangeIndex}.
    */
   CompletableFuture<NamespaceSnapshotPage> readSnapshotPage(
-      String namespaceId, SnapshotCursor cursor, boolean isIncremental);
+      String namespaceId, SnapshotCursor cursor, boolean isIncremental, int maxBytes);
 
   /** Counts a read of stored transitions as background work. Returns the pause before the next. */
   Duration chargeRead(int transitionCount);

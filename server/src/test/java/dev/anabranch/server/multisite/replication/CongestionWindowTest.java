@@ -24,14 +24,23 @@ class CongestionWindowTest {
     assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MIN_BYTES);
 
     recordResponses(/* count= */ 120, /* linkMillis= */ 40, /* processingMillis= */ 0);
-    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MAX_BYTES);
+    assertThat(window.getWindowBytes()).isGreaterThan(window.getInFlightBytes());
+  }
+
+  @Test
+  void shrinksToTheHeadroomOfALighterLoad() {
+    window.addInFlightBytes(-(3 << 18));
+
+    recordResponses(/* count= */ 4_000, /* linkMillis= */ 40, /* processingMillis= */ 0);
+
+    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.HEADROOM_FACTOR << 18);
   }
 
   @Test
   void ignoresASlowReceiver() {
     recordResponses(/* count= */ 10, /* linkMillis= */ 40, /* processingMillis= */ 2_000);
 
-    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MAX_BYTES);
+    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.HEADROOM_FACTOR << 20);
   }
 
   @ParameterizedTest
@@ -40,7 +49,7 @@ class CongestionWindowTest {
     recordResponses(
         (int) (MINUTES.toMillis(4) / linkMillis), linkMillis, /* processingMillis= */ 0);
 
-    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.MAX_BYTES);
+    assertThat(window.getWindowBytes()).isEqualTo(CongestionWindow.HEADROOM_FACTOR << 20);
   }
 
   private void recordResponses(int count, long linkMillis, long processingMillis) {
@@ -48,6 +57,7 @@ class CongestionWindowTest {
       long sendNanos = nowNanos;
       nowNanos += MILLISECONDS.toNanos(linkMillis + processingMillis);
       window.recordResponse(sendNanos, nowNanos, MILLISECONDS.toNanos(processingMillis));
+      window.recordDelivery(window.getInFlightBytes(), MILLISECONDS.toNanos(linkMillis), nowNanos);
     }
   }
 }

@@ -35,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  * transitions that it has never had.
  */
 final class NamespaceSnapshotReader {
-  private static final int PAGE_SIZE = 2048;
-  private static final int PAGE_BYTES = 1 << 20;
-  private static final int PAGE_COST = 256;
+  /** A page has at most one row, and costs one unit of the pacer, for so many of its bytes. */
+  private static final int BYTES_PER_ROW = 512;
+
+  private static final int BYTES_PER_COST_UNIT = 4096;
 
   /** About 300,000 input IDs. With its state, a boundary must fit in one frame. */
   private static final int MAX_INPUT_BYTES = 16 << 20;
@@ -47,6 +48,7 @@ final class NamespaceSnapshotReader {
 
   private final KeyValueReader reader;
   private final SnapshotCursor cursor;
+  private final int maxBytes;
   private final List<Transition> transitions = new ArrayList<>();
   private final List<String> workflowIds = new ArrayList<>();
   private final List<String> reclaimedWorkflowIds = new ArrayList<>();
@@ -56,17 +58,22 @@ final class NamespaceSnapshotReader {
   private int rowCount;
   private long byteCount;
 
-  private NamespaceSnapshotReader(KeyValueReader reader, SnapshotCursor cursor) {
+  private NamespaceSnapshotReader(KeyValueReader reader, SnapshotCursor cursor, int maxBytes) {
     this.reader = reader;
+    this.maxBytes = maxBytes;
     this.cursor = cursor;
     this.deferredId = cursor.deferredId();
   }
 
   static CompletableFuture<NamespaceSnapshotPage> readPage(
-      WorkflowStore store, String namespaceId, SnapshotCursor cursor, boolean isIncremental) {
+      WorkflowStore store,
+      String namespaceId,
+      SnapshotCursor cursor,
+      boolean isIncremental,
+      int maxBytes) {
     return store
         .getPacer()
-        .acquirePermit(PAGE_COST)
+        .acquirePermit(maxBytes / BYTES_PER_COST_UNIT)
         // A purge boundary that was staged before the snapshot began must be visible to all its
         // pages.
         .thenCompose(_ -> store.getSession().awaitCommit())
@@ -76,7 +83,7 @@ final class NamespaceSnapshotReader {
                     .getSession()
                     .readBulk(
                         reader ->
-                            new NamespaceSnapshotReader(reader, cursor)
+                            new NamespaceSnapshotReader(reader, cursor, maxBytes)
                                 .scanRows(namespaceId, isIncremental)));
   }
 
@@ -119,7 +126,7 @@ final class NamespaceSnapshotReader {
   }
 
   private boolean isPageFull() {
-    return rowCount >= PAGE_SIZE || byteCount >= PAGE_BYTES;
+    return rowCount >= maxBytes / BYTES_PER_ROW || byteCount >= maxBytes;
   }
 
   /** Returns whether to continue. */

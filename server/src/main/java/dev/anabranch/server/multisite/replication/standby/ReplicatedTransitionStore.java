@@ -106,8 +106,8 @@ public final class ReplicatedTransitionStore implements TransitionSink {
 
   @Override
   public CompletableFuture<NamespaceSnapshotPage> readSnapshotPage(
-      String namespaceId, SnapshotCursor cursor, boolean isIncremental) {
-    return NamespaceSnapshotReader.readPage(store, namespaceId, cursor, isIncremental);
+      String namespaceId, SnapshotCursor cursor, boolean isIncremental, int maxBytes) {
+    return NamespaceSnapshotReader.readPage(store, namespaceId, cursor, isIncremental, maxBytes);
   }
 
   @Override
