@@ -3,6 +3,7 @@ package dev.anabranch.server.api.visibility;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.visibility.Filter;
@@ -13,6 +14,7 @@ import dev.anabranch.server.namespace.attribute.Terms;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,9 @@ import java.util.Optional;
 final class Filters {
   /** Above every term. */
   static final ByteString END_OF_TERMS = ByteString.copyFrom(new byte[] {Byte.MAX_VALUE});
+
+  static final ImmutableSet<WorkflowExecutionStatus> STATUSES =
+      ImmutableSet.copyOf(EnumSet.complementOf(EnumSet.of(WorkflowExecutionStatus.UNRECOGNIZED)));
 
   private Filters() {}
 
@@ -64,6 +69,10 @@ final class Filters {
     return new RunMatcher(info).matchesFilter(filter);
   }
 
+  static boolean matchesStatus(Filter filter, WorkflowExecutionStatus status) {
+    return matchesRun(filter, WorkflowExecutionInfo.newBuilder().setStatus(status).build());
+  }
+
   /** Returns the number of comparisons in {@code filter}. Each character of a phrase is one. */
   static int countComparisons(Filter filter) {
     return switch (filter.getKindCase()) {
@@ -77,16 +86,17 @@ final class Filters {
     };
   }
 
-  /** Returns whether {@code filter} reads no attribute but the execution status. */
-  static boolean dependsOnlyOnStatus(Filter filter) {
+  /** Returns whether {@code filter} reads no attribute but {@code fields}. */
+  static boolean dependsOnlyOn(Filter filter, List<RunField> fields) {
     return switch (filter.getKindCase()) {
       case ALL_OF ->
-          filter.getAllOf().getFiltersList().stream().allMatch(Filters::dependsOnlyOnStatus);
+          filter.getAllOf().getFiltersList().stream().allMatch(part -> dependsOnlyOn(part, fields));
       case ANY_OF ->
-          filter.getAnyOf().getFiltersList().stream().allMatch(Filters::dependsOnlyOnStatus);
-      case NEGATION -> dependsOnlyOnStatus(filter.getNegation());
+          filter.getAnyOf().getFiltersList().stream().allMatch(part -> dependsOnlyOn(part, fields));
+      case NEGATION -> dependsOnlyOn(filter.getNegation(), fields);
       case RANGE ->
-          filter.getRange().getAttribute().equals(RunField.EXECUTION_STATUS.getAttributeName());
+          fields.stream()
+              .anyMatch(field -> field.getAttributeName().equals(filter.getRange().getAttribute()));
       case TEXT -> false;
       case KIND_NOT_SET -> {
         UnknownKinds.checkKindAbsent(filter);
@@ -97,8 +107,8 @@ final class Filters {
 
   /** Returns whether the status alone rules out that an open run matches {@code filter}. */
   static boolean excludesOpenRuns(Filter filter) {
-    var openRun = WorkflowExecutionInfo.newBuilder().setStatus(WORKFLOW_EXECUTION_STATUS_RUNNING);
-    return dependsOnlyOnStatus(filter) && !matchesRun(filter, openRun.build());
+    return dependsOnlyOn(filter, List.of(RunField.EXECUTION_STATUS))
+        && !matchesStatus(filter, WORKFLOW_EXECUTION_STATUS_RUNNING);
   }
 
   /**

@@ -1,9 +1,13 @@
 package dev.anabranch.server.api.visibility;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.visibility.SortOrder;
+import dev.anabranch.protocol.visibility.TermRange;
 import dev.anabranch.server.namespace.attribute.AttributeValues;
 import dev.anabranch.server.namespace.attribute.RunField;
 import dev.anabranch.server.namespace.attribute.SearchAttributeTypes;
@@ -11,6 +15,7 @@ import dev.anabranch.server.namespace.attribute.Terms;
 import dev.anabranch.server.partition.store.PartitionTable;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -24,11 +29,13 @@ import java.util.Set;
  * (namespace ID, division, "StartTime", run key)      -> WorkflowExecutionInfo
  * (namespace ID, division, attribute, term, run key)  -> empty; a posting
  * (namespace ID, division, "", status, row number)    -> a part of the count of runs
+ * (namespace ID, division, "#type", type, status, row number) -> the same, by workflow type
  * (namespace ID, "", "#pinned", version term, run key) -> empty; an open run that is pinned
  * </pre>
  */
 record IndexLayout(String namespaceId, String division) {
   private static final String PINNED_RUNS = "#pinned";
+  private static final String TYPE_COUNTS = "#type";
 
   static IndexLayout forRun(String namespaceId, WorkflowExecutionInfo info) {
     List<JsonNode> values = AttributeValues.listElements(info, SearchAttributeTypes.DIVISION);
@@ -66,12 +73,41 @@ record IndexLayout(String namespaceId, String division) {
             .build());
   }
 
+  /** Returns the prefix of the postings of the only term in {@code equality}. */
+  ByteString getTermPrefix(TermRange equality) {
+    return getPrefix(equality.getAttribute()).concat(equality.getStart());
+  }
+
+  /** Returns the run key in {@code posting}, which is a term and a run key. */
+  static byte[] removeTerm(byte[] posting) {
+    int termLength = Terms.getTermLength(UnsafeByteOperations.unsafeWrap(posting));
+    return Arrays.copyOfRange(posting, termLength, posting.length);
+  }
+
   ByteString getRunPrefix() {
     return getPrefix(RunField.START_TIME.getAttributeName());
   }
 
   ByteString getCountPrefix() {
     return getPrefix("");
+  }
+
+  ByteString getCountPrefix(WorkflowExecutionInfo run) {
+    return getCountPrefix().concat(encodeStatus(run));
+  }
+
+  ByteString getTypeCountPrefix() {
+    return getPrefix(TYPE_COUNTS);
+  }
+
+  ByteString getTypeCountPrefix(WorkflowExecutionInfo run) {
+    return getTypeCountPrefix()
+        .concat(ByteString.copyFrom(new KeyBuilder().addString(run.getType().getName()).build()))
+        .concat(encodeStatus(run));
+  }
+
+  private static ByteString encodeStatus(WorkflowExecutionInfo run) {
+    return ByteString.copyFrom(Ints.toByteArray(run.getStatusValue()));
   }
 
   /**

@@ -10,66 +10,70 @@ import dev.anabranch.protocol.visibility.ListedRun;
 import dev.anabranch.protocol.visibility.ScanRequest;
 import dev.anabranch.protocol.visibility.SortOrder;
 import dev.anabranch.protocol.visibility.TermRange;
+import dev.anabranch.server.api.visibility.RunKeyFilter.Match;
 import dev.anabranch.server.namespace.attribute.RunField;
 import dev.anabranch.server.namespace.attribute.Terms;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
-import java.util.NavigableSet;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Visits the runs of one partition that match a request, in its order, in slices of bounded work.
  *
- * <p>There are no statistics. It reads in sort order: the postings of an equality if there is one,
- * and only within the query's time bounds. If a few rows do not end the scan, it probes the index
- * ranges of each conjunct, and if one has few postings, reads only those runs. Otherwise matches
- * are frequent, and it goes on in sort order.
+ * <p>There are no statistics. It reads in sort order, and skips the runs that the indexes exclude.
+ * An index that is in another order is prepared meanwhile, with a fixed share of each slice. A scan
+ * therefore costs a few times as much as the better of those two plans, at most.
  */
 final class IndexScan {
-  static final int MAX_CANDIDATE_COUNT = 256;
-  private static final int MAX_PROBE_COUNT = 4;
-  private static final int FIRST_SLICE_ROW_COUNT = 24;
-  private static final int SLICE_ROW_COUNT = 1_000;
+  private static final int FIRST_SLICE_COST = 1_000;
+  private static final int SLICE_COST = 4_000;
+  private static final int RUN_COST = 8;
 
   /** No other index is in the order of workflow IDs, so a rare match can be far from the cursor. */
-  private static final int MAX_SLICE_COUNT_BY_WORKFLOW_ID = 4;
+  private static final int MAX_SLICE_COUNT_BY_WORKFLOW_ID = 16;
 
-  /** So many bytes of a run, or comparisons of the filter, count as one more row of a slice. */
-  private static final int BYTES_PER_ROW = 2 << 10;
-
-  private static final int COMPARISONS_PER_ROW = 64;
+  private static final int MAX_SORTED_MEMO_BYTES = 2 << 10;
 
   private final IndexLayout layout;
   private final ByteString runPrefix;
   private final Filter filter;
-  private final int filterCost;
-  private final List<Filter> conjuncts;
+  private final int comparisonCount;
   private final SortOrder order;
   private final RunField sortField;
+  private final TermRange bounds;
+  private final IndexPlan plan;
   private final Predicate<ListedRun> visitor;
-  private ByteString cursor;
+
+  /** Null in the order of start times, which the plan has itself. */
+  private final @Nullable CandidateSet candidates;
+
+  private @Nullable BiConsumer<Slice, Position> keyVisitor;
+  private Position position;
   private int sliceCount;
-  private int remainingRowCount;
-  private boolean stopped;
+  private boolean hasEnded;
 
   /** {@code visitor} returns whether the scan continues. */
-  IndexScan(ScanRequest request, Predicate<ListedRun> visitor) {
+  IndexScan(ScanRequest request, Semaphore memoryPermits, Predicate<ListedRun> visitor) {
     this.layout = new IndexLayout(request.getNamespaceId(), request.getDivision());
     this.runPrefix = layout.getRunPrefix();
     this.filter = request.getFilter();
-    this.filterCost = Filters.countComparisons(filter) / COMPARISONS_PER_ROW;
-    this.conjuncts = Filters.listConjuncts(filter);
+    this.comparisonCount = Filters.countComparisons(filter);
     this.order = request.getOrder();
     RunField timeField = order.getByCloseTime() ? RunField.CLOSE_TIME : RunField.START_TIME;
     this.sortField = order.getByWorkflowId() ? RunField.WORKFLOW_ID : timeField;
-    this.cursor = request.getCursor();
+    this.bounds = findBounds(filter, sortField);
+    this.position = Position.fromCursor(request.getCursor(), order.getAscending());
     this.visitor = visitor;
+    boolean isByStartTime = sortField == RunField.START_TIME;
+    Position planStart = isByStartTime ? position : Position.fromCursor(ByteString.EMPTY, true);
+    this.plan = new IndexPlan(layout, filter, planStart, memoryPermits);
+    this.candidates = isByStartTime ? null : new CandidateSet(plan, runPrefix, planStart);
   }
 
   /** Returns the order of the sort keys of a list in {@code order}. */
@@ -77,127 +81,134 @@ final class IndexScan {
     return order.getAscending() ? Terms.ORDER : Terms.ORDER.reversed();
   }
 
+  IndexPlan getPlan() {
+    return plan;
+  }
+
+  /** Passes the matches that the indexes prove to {@code keyVisitor}, without reading the runs. */
+  void setKeyVisitor(BiConsumer<Slice, Position> keyVisitor) {
+    this.keyVisitor = keyVisitor;
+  }
+
   /** Runs the next slice, and returns whether the scan has ended. */
   boolean runSlice(KeyValueReader reader) {
     if (order.getByWorkflowId() && sliceCount > MAX_SLICE_COUNT_BY_WORKFLOW_ID) {
+      ByteString cursor = ByteString.copyFrom(position.getKey());
       var _ =
           visitor.test(ListedRun.newBuilder().setSortKey(cursor).setIsScanPosition(true).build());
       return true;
     }
-    if (sliceCount++ > 0) {
-      return scanInOrder(reader, SLICE_ROW_COUNT);
+    int quarterCost = (sliceCount++ == 0 ? FIRST_SLICE_COST : SLICE_COST) / 4;
+    // Most lists end with their first few rows, and most narrow ranges soon afterwards.
+    if (sliceCount == 1) {
+      scanInOrder(new Slice(reader, quarterCost));
     }
-    if (scanInOrder(reader, FIRST_SLICE_ROW_COUNT)) {
-      return true;
+    if (!hasEnded) {
+      boolean hasPrepared = prepareIndexes(new Slice(reader, 3 * quarterCost));
+      scanInOrder(new Slice(reader, hasPrepared ? quarterCost : 4 * quarterCost));
     }
-    Optional<NavigableSet<ByteString>> candidates = findCandidates(reader);
-    candidates.ifPresent(runKeys -> visitCandidates(reader, runKeys));
-    return candidates.isPresent();
+    return hasEnded;
   }
 
-  private Optional<NavigableSet<ByteString>> findCandidates(KeyValueReader reader) {
-    List<List<TermRange>> alternatives =
-        conjuncts.stream()
-            .flatMap(conjunct -> Filters.findCoveringRanges(conjunct).stream())
-            .sorted(
-                Comparator.comparing(ranges -> !ranges.stream().allMatch(IndexScan::isSelective)))
-            .limit(MAX_PROBE_COUNT)
-            .toList();
-    for (List<TermRange> ranges : alternatives) {
-      NavigableSet<ByteString> runKeys = new TreeSet<>(getKeyOrder(order));
-      if (ranges.stream().allMatch(range -> collectRunKeys(reader, range, runKeys))) {
-        return Optional.of(runKeys);
+  /** Returns false if there was nothing to do. */
+  private boolean prepareIndexes(Slice slice) {
+    return candidates == null ? plan.collectRanges(slice, position) : candidates.findRuns(slice);
+  }
+
+  private void scanInOrder(Slice slice) {
+    if (candidates == null) {
+      scanByStartTime(slice);
+      return;
+    }
+    Collection<byte[]> runKeys = candidates.listIfFew();
+    if (runKeys != null) {
+      visitCandidates(slice, runKeys);
+      return;
+    }
+    scanRows(
+        slice,
+        layout.getPrefix(sortField.getAttributeName()),
+        (posting, _) -> {
+          byte[] runKey = IndexLayout.removeTerm(posting);
+          return !candidates.mayContain(runKey) || visitRun(slice, findRun(slice, runKey));
+        });
+  }
+
+  private void scanByStartTime(Slice slice) {
+    while (!hasEnded && slice.hasBudget()) {
+      Position next = plan.seekMatch(slice, position);
+      if (next == null) {
+        hasEnded = true;
+      } else if (next.isInclusive()) {
+        slice.chargeCost(1);
+        hasEnded = !visitKey(slice, next, null);
+        position = next.moveAfter(next.getKey());
+      } else {
+        position = next;
+        scanRows(slice, runPrefix, (key, row) -> visitKey(slice, next.moveTo(key), row));
       }
     }
-    return Optional.empty();
   }
 
-  /** Adds the run keys in {@code range}. Returns false as soon as there are too many. */
-  private boolean collectRunKeys(
-      KeyValueReader reader, TermRange range, NavigableSet<ByteString> runKeys) {
-    if (Terms.ORDER.compare(range.getStart(), range.getEnd()) >= 0) {
-      return true;
-    }
-    ByteString prefix = layout.getPrefix(range.getAttribute());
-    boolean isRunRow = prefix.equals(runPrefix);
-    reader.scan(
-        prefix.concat(range.getStart()).toByteArray(),
-        prefix.concat(range.getEnd()).toByteArray(),
-        (key, _) -> {
-          ByteString suffix = getSuffix(key, prefix);
-          runKeys.add(isRunRow ? suffix : removeTerm(suffix));
-          return runKeys.size() <= MAX_CANDIDATE_COUNT;
-        });
-    return runKeys.size() <= MAX_CANDIDATE_COUNT;
-  }
-
-  private void visitCandidates(KeyValueReader reader, NavigableSet<ByteString> runKeys) {
-    Comparator<ByteString> keyOrder = getKeyOrder(order);
-    Stream<WorkflowExecutionInfo> runs =
-        runKeys.stream().map(runKey -> findRun(reader, runKey)).filter(Objects::nonNull);
-    if (sortField != RunField.START_TIME) {
-      // The sort holds all runs, so a large memo is read again afterwards.
-      runs =
-          runs.map(
-                  info ->
-                      info.getMemo().getSerializedSize() > BYTES_PER_ROW
-                          ? info.toBuilder().clearMemo().build()
-                          : info)
-              .sorted(Comparator.comparing(this::getSortKey, keyOrder))
-              .map(info -> info.hasMemo() ? info : findRun(reader, IndexLayout.getRunKey(info)))
-              .filter(Objects::nonNull);
-    }
-    stopped =
-        !runs.filter(info -> cursor.isEmpty() || keyOrder.compare(getSortKey(info), cursor) > 0)
-            .allMatch(this::visitRun);
-  }
-
-  /** Reads up to {@code rowCount} rows after the cursor. Returns whether the scan has ended. */
-  private boolean scanInOrder(KeyValueReader reader, int rowCount) {
-
-    ByteString prefix =
-        findOrderedEquality()
-            .map(equality -> layout.getPrefix(equality.getAttribute()).concat(equality.getStart()))
-            .orElse(layout.getPrefix(sortField.getAttributeName()));
-    TermRange bounds = getRemainingBounds();
-    remainingRowCount = rowCount;
-    if (Terms.ORDER.compare(bounds.getStart(), bounds.getEnd()) >= 0) {
-      return true;
-    }
-    boolean isRunRow = prefix.equals(runPrefix);
-    KeyValueReader.RowVisitor rowVisitor =
+  /** Advances the position over the rows within the bounds, for the rest of the slice. */
+  private void scanRows(Slice slice, ByteString prefix, KeyValueReader.RowVisitor rowVisitor) {
+    hasEnded = true;
+    slice.scanRows(
+        prefix,
+        Comparators.max(position.getStart(), bounds.getStart(), Terms.ORDER),
+        Comparators.min(position.getEnd(), bounds.getEnd(), Terms.ORDER),
+        order.getAscending(),
         (key, value) -> {
-          cursor = getSuffix(key, prefix);
-          WorkflowExecutionInfo info =
-              isRunRow
-                  ? StoredRows.parseRow(WorkflowExecutionInfo.parser(), value)
-                  : findRun(reader, sortField == RunField.START_TIME ? cursor : removeTerm(cursor));
-          stopped = info != null && !visitRun(info);
-          remainingRowCount -=
-              1 + filterCost + (info == null ? 0 : info.getSerializedSize() / BYTES_PER_ROW);
-          return !stopped && remainingRowCount > 0;
-        };
-    byte[] startKey = prefix.concat(bounds.getStart()).toByteArray();
-    byte[] endKey = prefix.concat(bounds.getEnd()).toByteArray();
-    if (order.getAscending()) {
-      reader.scan(startKey, endKey, rowVisitor);
-    } else {
-      reader.scanReverse(startKey, endKey, rowVisitor);
-    }
-    return stopped || remainingRowCount > 0;
+          position = position.moveAfter(key);
+          if (!rowVisitor.visit(key, value)) {
+            return false;
+          }
+          hasEnded = slice.hasBudget();
+          return hasEnded;
+        });
   }
 
-  /** Returns the sort keys that are after the cursor and within the bounds on {@code sortField}. */
-  private TermRange getRemainingBounds() {
+  private boolean visitKey(Slice slice, Position run, byte @Nullable [] row) {
+    Match match = plan.testRun(slice, run);
+    if (match == Match.YES && keyVisitor != null) {
+      keyVisitor.accept(slice, run);
+    } else if (match != Match.NO) {
+      return visitRun(slice, row == null ? findRun(slice, run.getKey()) : parseRun(row));
+    }
+    return true;
+  }
+
+  private void visitCandidates(Slice slice, Collection<byte[]> runKeys) {
+    // The sort holds all runs, so a large memo is read again afterwards.
+    var _ =
+        runKeys.stream()
+            .map(runKey -> findRun(slice, runKey))
+            .filter(Objects::nonNull)
+            .filter(info -> position.containsKey(getSortKey(info).toByteArray()))
+            .map(
+                info ->
+                    info.getMemo().getSerializedSize() > MAX_SORTED_MEMO_BYTES
+                        ? info.toBuilder().clearMemo().build()
+                        : info)
+            .map(info -> Map.entry(getSortKey(info), info))
+            .sorted(Map.Entry.comparingByKey(getKeyOrder(order)))
+            .map(Map.Entry::getValue)
+            .allMatch(
+                info ->
+                    visitRun(
+                        slice,
+                        info.hasMemo()
+                            ? info
+                            : findRun(slice, IndexLayout.getRunKey(info).toByteArray())));
+    hasEnded = true;
+  }
+
+  /** Returns the sort keys that the conjuncts on {@code sortField} allow. */
+  private static TermRange findBounds(Filter filter, RunField sortField) {
     ByteString start = ByteString.EMPTY;
     ByteString end = Filters.END_OF_TERMS;
-    if (!cursor.isEmpty() && order.getAscending()) {
-      start = cursor.concat(ByteString.copyFrom(new byte[1]));
-    } else if (!cursor.isEmpty()) {
-      end = cursor;
-    }
-    for (Filter conjunct : conjuncts) {
-      if (order.getByCloseTime() && Filters.excludesOpenRuns(conjunct)) {
+    for (Filter conjunct : Filters.listConjuncts(filter)) {
+      if (sortField == RunField.CLOSE_TIME && Filters.excludesOpenRuns(conjunct)) {
         end = Comparators.min(end, Terms.OPEN_CLOSE_TIME, Terms.ORDER);
       }
       if (conjunct.getRange().getAttribute().equals(sortField.getAttributeName())) {
@@ -208,27 +219,11 @@ final class IndexScan {
     return TermRange.newBuilder().setStart(start).setEnd(end).build();
   }
 
-  /** Returns an equality whose postings are in the requested order. */
-  private Optional<TermRange> findOrderedEquality() {
-    return conjuncts.stream()
-        .filter(conjunct -> conjunct.hasRange() && sortField == RunField.START_TIME)
-        .map(Filter::getRange)
-        .filter(range -> Filters.isEquality(range) && RunField.hasIndex(range.getAttribute()))
-        .filter(range -> RunField.findByName(range.getAttribute()) != RunField.START_TIME)
-        .min(Comparator.comparing(range -> !isSelective(range)));
-  }
-
-  /** Guesses whether few runs are in {@code range}. The guess only orders the alternatives. */
-  private static boolean isSelective(TermRange range) {
-    RunField field = RunField.findByName(range.getAttribute());
-    return Filters.isEquality(range)
-        && field != RunField.EXECUTION_STATUS
-        && field != RunField.WORKFLOW_TYPE
-        && field != RunField.TASK_QUEUE;
-  }
-
-  private boolean visitRun(WorkflowExecutionInfo info) {
-    return !isInOrder(info)
+  private boolean visitRun(Slice slice, @Nullable WorkflowExecutionInfo info) {
+    slice.chargeCost(RUN_COST);
+    slice.chargeComparisons(comparisonCount);
+    return info == null
+        || !isInOrder(info)
         || !Filters.matchesRun(filter, info)
         || visitor.test(ListedRun.newBuilder().setSortKey(getSortKey(info)).setInfo(info).build());
   }
@@ -243,16 +238,14 @@ final class IndexScan {
     return IndexLayout.getSortKey(info, order);
   }
 
-  private @Nullable WorkflowExecutionInfo findRun(KeyValueReader reader, ByteString runKey) {
-    byte[] row = reader.get(runPrefix.concat(runKey).toByteArray());
-    return row == null ? null : StoredRows.parseRow(WorkflowExecutionInfo.parser(), row);
+  private @Nullable WorkflowExecutionInfo findRun(Slice slice, byte[] runKey) {
+    byte[] row = slice.getReader().get(runPrefix.concat(ByteString.copyFrom(runKey)).toByteArray());
+    slice.chargeCost(Slice.SEEK_COST);
+    slice.chargeBytes(row == null ? 0 : row.length);
+    return row == null ? null : parseRun(row);
   }
 
-  private static ByteString getSuffix(byte[] key, ByteString prefix) {
-    return ByteString.copyFrom(key, prefix.size(), key.length - prefix.size());
-  }
-
-  private static ByteString removeTerm(ByteString termAndRunKey) {
-    return termAndRunKey.substring(Terms.getTermLength(termAndRunKey));
+  private static WorkflowExecutionInfo parseRun(byte[] row) {
+    return StoredRows.parseRow(WorkflowExecutionInfo.parser(), row);
   }
 }

@@ -33,11 +33,10 @@ import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +61,7 @@ final class PartitionVisibility implements GroupLeader {
     this.lagWindows = partition.getLagWindows();
     this.confirmations = partition.getConfirmations();
     this.scheduler = scheduler;
-    this.counters = new RunCounters(session);
+    this.counters = new RunCounters(session, partition.getPacer());
     partition.addStateListener(this::indexChange);
     new AttributeBackfill(partition, (key, run) -> indexRun(key, run, session)).start();
   }
@@ -73,6 +72,7 @@ final class PartitionVisibility implements GroupLeader {
     IndexScan scan =
         new IndexScan(
             request,
+            scheduler.getMemoryPermits(),
             run -> {
               byteCount[0] += run.getSerializedSize();
               boolean isFull = byteCount[0] > request.getMaxBytes();
@@ -86,20 +86,21 @@ final class PartitionVisibility implements GroupLeader {
   }
 
   CompletableFuture<RunCounts> countRuns(ScanRequest request) {
-    if (Filters.dependsOnlyOnStatus(request.getFilter())) {
-      return awaitReadable(request)
-          .thenCompose(_ -> session.readScan(reader -> readCounters(reader, request)));
+    if (!RunCounters.hasCounters(request.getFilter())) {
+      return scanCounts(request);
     }
-    Map<Integer, Long> counts = new TreeMap<>();
-    IndexScan scan =
-        new IndexScan(
-            request,
-            run -> {
-              counts.merge(run.getInfo().getStatusValue(), 1L, Long::sum);
-              return true;
-            });
-    return runScan(scan, request)
-        .thenApply(_ -> RunCounts.newBuilder().putAllCountsByStatus(counts).build());
+    return awaitReadable(request)
+        .thenCompose(_ -> counters.readCounts(request))
+        .thenCompose(
+            counts ->
+                counts
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> scanCounts(request)));
+  }
+
+  private CompletableFuture<RunCounts> scanCounts(ScanRequest request) {
+    CountScan count = new CountScan(request, scheduler.getMemoryPermits());
+    return runScan(count.getScan(), request).thenApply(_ -> count.getCounts());
   }
 
   /** Returns the versions that can have stranded a run that started up to the request's cutoff. */
@@ -200,18 +201,7 @@ final class PartitionVisibility implements GroupLeader {
     return UnusedVersionsResponse.newBuilder().addAllVersionIds(unusedIds).build();
   }
 
-  private static RunCounts readCounters(KeyValueReader reader, ScanRequest request) {
-    Map<Integer, Long> counts =
-        RunCounters.readCounts(
-            reader, new IndexLayout(request.getNamespaceId(), request.getDivision()));
-    counts.keySet().removeIf(status -> !Filters.matchesRun(request.getFilter(), createRun(status)));
-    return RunCounts.newBuilder().putAllCountsByStatus(counts).build();
-  }
-
-  private static WorkflowExecutionInfo createRun(int status) {
-    return WorkflowExecutionInfo.newBuilder().setStatusValue(status).build();
-  }
-
+  /** The scan sees the changes that are staged by now, and is told of all later ones. */
   private CompletableFuture<Void> runScan(IndexScan scan, ScanRequest request) {
     CompletableFuture<Void> readable = awaitReadable(request);
     ScanTask task = new ScanTask(session, scheduler, scan, request);
@@ -239,9 +229,17 @@ final class PartitionVisibility implements GroupLeader {
     }
     String namespaceId = key.namespaceId();
     IndexWriter.replaceRows(writer, namespaceId, before, after);
+    for (WorkflowExecutionInfo info : Arrays.asList(before, after)) {
+      if (info != null && !tasks.isEmpty()) {
+        byte[] runKey = IndexLayout.getRunKey(info).toByteArray();
+        tasks.forEach(task -> task.recordChange(namespaceId, runKey));
+      }
+    }
     if (before == null
         || after == null
         || before.getStatus() != after.getStatus()
+        || !before.getType().equals(after.getType())
+        || !before.getStartTime().equals(after.getStartTime())
         || !IndexLayout.forRun(namespaceId, before)
             .equals(IndexLayout.forRun(namespaceId, after))) {
       updateCount(writer, namespaceId, before, -1);
@@ -289,8 +287,7 @@ final class PartitionVisibility implements GroupLeader {
       @Nullable WorkflowExecutionInfo run,
       long increment) {
     if (run != null) {
-      counters.addCount(
-          writer, IndexLayout.forRun(namespaceId, run), run.getStatusValue(), increment);
+      counters.addRun(writer, IndexLayout.forRun(namespaceId, run), run, increment);
     }
   }
 }

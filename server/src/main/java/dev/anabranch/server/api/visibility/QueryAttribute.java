@@ -2,7 +2,6 @@ package dev.anabranch.server.api.visibility;
 
 import static dev.anabranch.server.api.visibility.QueryParser.createQueryError;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -18,7 +17,6 @@ import io.temporal.api.enums.v1.IndexedValueType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** An attribute that a query names. It converts the query's literals to terms. */
 record QueryAttribute(String name, IndexedValueType type) {
   private static final Pattern CLOCK_DURATION = Pattern.compile("(\\d+):(\\d\\d):(\\d\\d)");
-  private static final ImmutableSet<WorkflowExecutionStatus> STATUSES =
-      ImmutableSet.copyOf(EnumSet.complementOf(EnumSet.of(WorkflowExecutionStatus.UNRECOGNIZED)));
 
   /** Returns the term of {@code literal}, or throws {@code INVALID_ARGUMENT}. */
   ByteString encodeTerm(String literal) {
@@ -65,7 +61,7 @@ record QueryAttribute(String name, IndexedValueType type) {
     }
     // The index has the names of the statuses.
     List<Filter> alternatives = new ArrayList<>();
-    for (WorkflowExecutionStatus status : STATUSES) {
+    for (WorkflowExecutionStatus status : Filters.STATUSES) {
       ByteString term = Terms.encodeLong(status.getNumber());
       if (Terms.ORDER.compare(start, term) <= 0 && Terms.ORDER.compare(term, end) < 0) {
         alternatives.add(Filters.matchStatus(status));
@@ -127,7 +123,7 @@ record QueryAttribute(String name, IndexedValueType type) {
     Integer number = Ints.tryParse(literal);
     return number != null
         ? number
-        : STATUSES.stream()
+        : Filters.STATUSES.stream()
             .filter(status -> literal.equals(RunField.formatStatus(status)))
             .findFirst()
             .orElseThrow(() -> createValueError(literal))

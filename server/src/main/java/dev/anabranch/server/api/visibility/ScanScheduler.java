@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 
 /**
  * Decides which of a node's scans runs its next slice. Thread-safe.
@@ -14,6 +15,11 @@ import java.util.Set;
  * node is next. Within a factor of two the oldest scan is, so that few scans are partly done.
  */
 final class ScanScheduler {
+  /** The run keys that all scans of a node sort in memory, about 28 MiB. */
+  private static final int MAX_SORTED_KEY_COUNT = 256 << 10;
+
+  private final Semaphore memoryPermits =
+      new Semaphore(MAX_SORTED_KEY_COUNT / RangeCollector.KEYS_PER_PERMIT);
   private final Map<Long, Query> queriesById = new HashMap<>();
 
   /** From the oldest. */
@@ -28,6 +34,10 @@ final class ScanScheduler {
 
   ScanScheduler(int permitCount) {
     this.freePermitCount = permitCount;
+  }
+
+  Semaphore getMemoryPermits() {
+    return memoryPermits;
   }
 
   /** {@code grantListener} runs on any thread, once for each request. It must not block. */

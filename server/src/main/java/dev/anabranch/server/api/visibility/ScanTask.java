@@ -14,13 +14,14 @@ import java.util.function.Consumer;
 /** Runs the slices of one scan until it ends or fails. Call it on the session's loop. */
 final class ScanTask {
   /** A query is expensive once it has run so many slices on one node, besides the first ones. */
-  static final int MAX_CHEAP_SLICE_COUNT = 16;
+  static final int MAX_CHEAP_SLICE_COUNT = 32;
 
   private final LeaderSession session;
   private final IndexScan scan;
   private final ScanRequest request;
   private final ScanScheduler.Ticket ticket;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private CompletableFuture<Boolean> lastSlice = CompletableFuture.completedFuture(false);
 
   ScanTask(LeaderSession session, ScanScheduler scheduler, IndexScan scan, ScanRequest request) {
     this.session = session;
@@ -39,9 +40,16 @@ final class ScanTask {
         (_, _) -> {
           timer.cancel();
           ticket.close();
+          Futures.handleOutcome(lastSlice, (_, _) -> scan.getPlan().releaseMemory());
         });
     continueAfter(readable, _ -> runSlice());
     return result;
+  }
+
+  void recordChange(String namespaceId, byte[] runKey) {
+    if (namespaceId.equals(request.getNamespaceId())) {
+      scan.getPlan().recordChange(runKey);
+    }
   }
 
   /** The loop of a closed session drops the tasks that would release the permit. */
@@ -55,8 +63,9 @@ final class ScanTask {
       expire();
     }
     if (!result.isDone()) {
+      lastSlice = session.readScan(reader -> !result.isDone() && scan.runSlice(reader));
       continueAfter(
-          session.readScan(reader -> !result.isDone() && scan.runSlice(reader)),
+          lastSlice,
           hasEnded -> {
             if (hasEnded) {
               result.complete(null);

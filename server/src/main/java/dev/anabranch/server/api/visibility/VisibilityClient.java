@@ -158,7 +158,8 @@ final class VisibilityClient {
         .setNamespaceId(query.namespaceId())
         .setDivision(query.division())
         .setFilter(query.filter())
-        .setOrder(query.order());
+        .setOrder(query.order())
+        .setGroupsByStatus(query.groupsByStatus());
   }
 
   <R extends MessageLite> CompletableFuture<List<R>> callAllPartitions(

@@ -29,7 +29,11 @@ import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -92,6 +96,11 @@ final class IndexScanTest {
         expectRuns("CloseTime > '1970-01-01T02:45:00Z'", run -> run % 2 == 0 && run < 100),
         expectRuns("ExecutionDuration > '2h46m'", run -> run % 2 == 0 && run < 20),
         expectRuns("WorkflowId = 'it''s' OR WorkflowId = 'a ORDER BY b'", _ -> false),
+        expectRuns("CloseTime IS NULL AND Weight > -1490", run -> run % 2 == 1 && run > 10),
+        expectRuns("Weight IN (1, 2, 3, 4, 5, 6, 7, 8, 9)", run -> run > 1_500 && run < 1_510),
+        expectRuns(
+            "StartTime < '1970-01-01T00:10:00Z' OR StartTime > '1970-01-01T00:49:00Z' OR Weight = 0",
+            run -> run < 600 || run > 2_940 || run == 1_500),
         expectRuns("Weight BETWEEN 5 AND 1", _ -> false));
   }
 
@@ -107,6 +116,12 @@ final class IndexScanTest {
     assertThat(listAllPages(condition + " order by CloseTime asc")).isEqualTo(byCloseTime);
     assertThat(listAllPages(condition + " ORDER BY CloseTime DESC"))
         .isEqualTo(byCloseTime.reversed());
+    for (int permitCount : List.of(0, 100)) {
+      assertThat(countRuns(ROWS, condition, permitCount, _ -> {}))
+          .isEqualTo(
+              matches.stream()
+                  .collect(Collectors.groupingBy(run -> 2 - run % 2, Collectors.counting())));
+    }
   }
 
   @ParameterizedTest
@@ -125,7 +140,7 @@ final class IndexScanTest {
 
     assertThat(listAllPages(query)).isNotEmpty();
 
-    assertThat(ROWS.getReadCount() - readCount).isLessThan(2 * IndexScan.MAX_CANDIDATE_COUNT);
+    assertThat(ROWS.getReadCount() - readCount).isLessThan(2 * CandidateSet.MAX_LISTED_COUNT);
   }
 
   @ParameterizedTest
@@ -160,6 +175,44 @@ final class IndexScanTest {
   }
 
   @Test
+  void runThatMovesWithinARangeDuringItsCountIsCountedOnce() {
+    MemoryRows rows = createRows();
+    Iterator<Integer> movedRuns = IntStream.iterate(RUN_COUNT - 1, run -> run - 2).iterator();
+
+    var counts =
+        countRuns(
+            rows,
+            "Weight > -9000",
+            100,
+            plan -> {
+              WorkflowExecutionInfo before = createRun(movedRuns.next());
+              WorkflowExecutionInfo.Builder after = before.toBuilder();
+              putAttribute(after, "Weight", -8_000);
+              plan.recordChange(IndexLayout.getRunKey(before).toByteArray());
+              IndexWriter.replaceRows(rows, NAMESPACE.getId(), before, after.build());
+            });
+
+    assertThat(movedRuns.next()).isLessThan(RUN_COUNT - 1);
+    assertThat(counts).isEqualTo(Map.of(1, RUN_COUNT / 2L, 2, RUN_COUNT / 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WorkflowType = 'type1' AND Ports = 'p3'",
+        "Weight < -1000",
+        "Weight > 1000 AND WorkflowType != 'type1'",
+        "ExecutionStatus != 'Running' AND (Ports = 'p1' OR Urgent = true)"
+      })
+  void countReadsFewRuns(String condition) {
+    long readBytes = ROWS.getReadBytes();
+
+    assertThat(countRuns(ROWS, condition, 100, _ -> {})).isNotEmpty();
+
+    assertThat(ROWS.getReadBytes() - readBytes).isLessThan(100L * createRun(0).getSerializedSize());
+  }
+
+  @Test
   void sliceOfALargeFilterReadsFewRuns() {
     String values =
         IntStream.range(0, 5_000)
@@ -170,6 +223,7 @@ final class IndexScanTest {
     IndexScan scan =
         new IndexScan(
             ScanRequest.newBuilder().setNamespaceId(NAMESPACE.getId()).setFilter(filter).build(),
+            new Semaphore(0),
             runs::add);
 
     int maxSliceRunCount = 0;
@@ -287,7 +341,8 @@ final class IndexScanTest {
     while (true) {
       List<ListedRun> page = new ArrayList<>();
       IndexScan scan =
-          new IndexScan(request.build(), run -> page.add(run) && page.size() < PAGE_SIZE);
+          new IndexScan(
+              request.build(), new Semaphore(0), run -> page.add(run) && page.size() < PAGE_SIZE);
       boolean hasEnded = false;
       while (!hasEnded) {
         hasEnded = scan.runSlice(ROWS);
@@ -298,6 +353,21 @@ final class IndexScanTest {
       }
       request.setCursor(page.getLast().getSortKey());
     }
+  }
+
+  /** Calls {@code sliceListener} between the slices. */
+  private static Map<Integer, Long> countRuns(
+      MemoryRows rows, String condition, int permitCount, Consumer<IndexPlan> sliceListener) {
+    var request =
+        ScanRequest.newBuilder()
+            .setNamespaceId(NAMESPACE.getId())
+            .setFilter(QueryParser.parseQuery(NAMESPACE, condition).filter())
+            .setGroupsByStatus(true);
+    CountScan count = new CountScan(request.build(), new Semaphore(permitCount));
+    while (!count.getScan().runSlice(rows)) {
+      sliceListener.accept(count.getScan().getPlan());
+    }
+    return count.getCounts().getCountsByStatusMap();
   }
 
   private static NamespaceRecord createNamespace() {

@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryRows implements KeyValueReader, KeyValueWriter {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private long readCount;
+  private long readBytes;
+
+  /** Returns the size of the values that were read. */
+  long getReadBytes() {
+    return readBytes;
+  }
 
   long getReadCount() {
     return readCount;
@@ -24,7 +30,9 @@ public final class MemoryRows implements KeyValueReader, KeyValueWriter {
   @Override
   public byte @Nullable [] get(byte[] key) {
     readCount++;
-    return rows.get(key);
+    byte[] value = rows.get(key);
+    readBytes += value == null ? 0 : value.length;
+    return value;
   }
 
   @Override
@@ -55,6 +63,7 @@ public final class MemoryRows implements KeyValueReader, KeyValueWriter {
   private void visitRows(Map<byte[], byte[]> range, RowVisitor visitor) {
     for (Map.Entry<byte[], byte[]> row : range.entrySet()) {
       readCount++;
+      readBytes += row.getValue().length;
       if (!visitor.visit(row.getKey(), row.getValue())) {
         return;
       }

@@ -23,7 +23,6 @@ final class UnknownFilterTest {
     Filter filter = Filters.matchAllOf(List.of(Filter.newBuilder().setUnknownFields(kind).build()));
 
     assertThatThrownBy(() -> Filters.matchesRun(filter, RUN)).hasMessageContaining("unknown kind");
-    assertThatThrownBy(() -> Filters.dependsOnlyOnStatus(filter))
-        .hasMessageContaining("unknown kind");
+    assertThatThrownBy(() -> RunCounters.hasCounters(filter)).hasMessageContaining("unknown kind");
   }
 }
