@@ -34,6 +34,19 @@ every 256 KB a synchronous write, which would have limited a disk with 10 ms syn
 1 MB is now written in parts and synced once. The log no longer occupies the page cache, so a member that
 catches up causes disk reads.
 
+## The start of a segment
+
+The writer used to sync the new header, rename the spare file, sync the directory and replace the head file, which is two more syncs. All replicas of a group have nearly the same log, so they did that together.
+Without a spare file it also grew the segment, with a commit of the file system's journal every 256 KB. Each new segment forced a flush of RocksDB, however little its memtable had.
+
+| Change | Effect |
+| --- | --- |
+| The writer only writes the header, into a file that keeps its spare name. Another thread renames it, and a start finds it by its header | A sync that starts a segment took 3.4 to 20 ms, median 5.7, and now 1.4 to 4.4, median 1.7 (`DiskBenchmark`, 12 segments each, shared machine) |
+| That thread fills a spare file with zeros when a segment is half full and there is none | Only the segment after a start grows. Its syncs took 4 to 9 ms, and others 0.3 |
+| A checkpoint follows three segments, and the node's name shifts the first | A third of the forced flushes, at different times on the replicas. A start replays up to 128 MiB more |
+
+Two mistakes, both found by the simulator: a named segment can follow one that has a spare name, and a member's reads of the log waited for the syncs of the renames while one thread did both.
+
 ## Torn or corrupt
 
 Each record names the offset up to which the file was synced before it. Invalid bytes are a torn tail

@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Truncates the write-ahead log each time it starts a new segment. The steps run in this order:
+ * Truncates the write-ahead log after a few new segments, or 30 s after the first. The steps run in
+ * this order:
  *
  * <ol>
  *   <li>Record each replica's applied entry.
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Checkpointer {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_DELAYED_POLL_COUNT = 30;
 
   private record Progress(Replica replica, EntryId applied) {}
 
@@ -33,6 +35,8 @@ final class Checkpointer {
 
   private final AtomicLong rewrittenBytes = new AtomicLong();
   private int checkpointSegment;
+  private int dueSegment;
+  private int delayedPollCount;
 
   Checkpointer(HostContext host, List<ReplicaLoop> replicaLoops) {
     this.host = host;
@@ -40,6 +44,10 @@ final class Checkpointer {
     controlLoop = host.runtime().getControlLoop();
 
     checkpointSegment = host.writeAheadLog().getLastSegment();
+    // The logs of a group's replicas grow alike, and a majority should not flush at once.
+    int nameHash = host.transport().getLocalNode().name().hashCode();
+    dueSegment =
+        checkpointSegment + 1 + Math.floorMod(nameHash, host.options().getCheckpointSegmentCount());
   }
 
   void start() {
@@ -48,11 +56,14 @@ final class Checkpointer {
 
   private void pollLog() {
     int lastSegment = host.writeAheadLog().getLastSegment();
-    if (lastSegment == checkpointSegment) {
+    if (lastSegment == checkpointSegment
+        || (lastSegment < dueSegment && ++delayedPollCount < MAX_DELAYED_POLL_COUNT)) {
       start();
       return;
     }
     checkpointSegment = lastSegment;
+    dueSegment = lastSegment + host.options().getCheckpointSegmentCount();
+    delayedPollCount = 0;
     host.witness().appendState();
     Futures.handleOutcome(
         writeCheckpoint(lastSegment),

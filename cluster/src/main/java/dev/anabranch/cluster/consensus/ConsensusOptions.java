@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a {@link ReplicaHost}.
  *
- * @param segmentBytes the size of a log file, and the log growth between two checkpoints
+ * @param segmentBytes the size of a log file
  * @param retainedLogBytes the most log that is kept for members that are behind
  * @param transferBytesPerSecond the rate limit of state transfers to this node
  * @param restored whether the operator has declared that the disk is an old copy
@@ -31,6 +31,8 @@ public record ConsensusOptions(
       new ConsensusOptions(64 << 20, 4L << 30, 64L << 20, false);
 
   private static final int MAX_ENTRY_BYTES = 4 << 20;
+  private static final int CHECKPOINTS_PER_RETAINED_LOG = 16;
+  private static final int MAX_CHECKPOINT_SEGMENT_COUNT = 3;
   private static final int MIN_ENTRIES_PER_SEGMENT = 16;
 
   public ConsensusOptions(
@@ -49,6 +51,14 @@ public record ConsensusOptions(
   /** Returns the most bytes of writes in one log entry, which bounds the delay of a heartbeat. */
   int getMaxEntryBytes() {
     return Math.min(MAX_ENTRY_BYTES, segmentBytes / MIN_ENTRIES_PER_SEGMENT);
+  }
+
+  /** Returns the number of new segments that start a checkpoint without a delay. */
+  int getCheckpointSegmentCount() {
+    return Math.clamp(
+        retainedLogBytes / segmentBytes / CHECKPOINTS_PER_RETAINED_LOG,
+        1,
+        MAX_CHECKPOINT_SEGMENT_COUNT);
   }
 
   public ConsensusOptions withRestored(boolean isRestored) {

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /** Opens files with {@code O_DIRECT}, whose reads and writes bypass the page cache. */
 public final class DirectChannels {
   /** Positions and lengths must be multiples of this. */
-  static final int BLOCK_BYTES = 4096;
+  public static final int BLOCK_BYTES = 4096;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectChannels.class);
 

@@ -1,10 +1,13 @@
 package dev.anabranch.cluster.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
 
 /**
@@ -31,7 +34,7 @@ public final class LogScanner {
   }
 
   public static LogScan scanLog(Disk disk, RecordVisitor visitor) throws IOException {
-    LogScan scan = new LogScanner(disk, visitor).scanSegments(SegmentFormat.listSegments(disk));
+    LogScan scan = new LogScanner(disk, visitor).scanSegments(SegmentFormat.findSegmentPaths(disk));
     int lastSegment = new LastSegmentFile(disk).readSegment();
     if (scan.corruption() == null
         && lastSegment != 0
@@ -46,12 +49,13 @@ public final class LogScanner {
     return scan;
   }
 
-  private LogScan scanSegments(List<Integer> segments) throws IOException {
+  private LogScan scanSegments(NavigableMap<Integer, String> paths) throws IOException {
+    List<Integer> segments = List.copyOf(paths.keySet());
     int firstSegment = segments.isEmpty() ? 1 : segments.getFirst();
     long endPosition = LogPosition.create(firstSegment, 0);
     ByteBuffer content = ByteBuffer.allocate(0);
     for (int segment : segments) {
-      try (DiskFile file = disk.openFile(SegmentFormat.getPath(segment))) {
+      try (DiskFile file = disk.openFile(requireNonNull(paths.get(segment)))) {
         OptionalInt previousEndOffset = SegmentFormat.readHeader(segment, file);
         if (previousEndOffset.isEmpty()) {
           if (segment == segments.getLast() && file.getSize() <= SegmentFormat.HEADER_BYTES) {

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The name and header of a segment file. The header is big-endian:
@@ -20,7 +23,7 @@ import java.util.regex.Pattern;
  */
 final class SegmentFormat {
   static final String DIRECTORY = "wal";
-  static final String SPARE_PATH = DIRECTORY + "/spare";
+  static final String SPARE_PREFIX = DIRECTORY + "/spare";
   static final int HEADER_BYTES = 20;
 
   private static final int MAGIC = 0x414e574c; // "ANWL"
@@ -35,12 +38,46 @@ final class SegmentFormat {
     return String.format(Locale.ROOT, "%s/%010d.log", DIRECTORY, segment);
   }
 
-  /** Returns the numbers of the segments on {@code disk}, in ascending order. */
+  /** Returns the numbers of the segments on {@code disk} that have their names, ascending. */
   static List<Integer> listSegments(Disk disk) throws IOException {
     return disk.listFiles(DIRECTORY).stream()
         .filter(name -> FILE_NAME.matcher(name).matches())
         .map(name -> Integer.valueOf(name.substring(0, NUMBER_LENGTH)))
         .toList();
+  }
+
+  static List<String> listSparePaths(Disk disk) throws IOException {
+    return disk.listFiles(DIRECTORY).stream()
+        .map(name -> DIRECTORY + "/" + name)
+        .filter(path -> path.startsWith(SPARE_PREFIX))
+        .toList();
+  }
+
+  /** Returns the path of each segment. The newest ones can still have the names of spare files. */
+  static NavigableMap<Integer, String> findSegmentPaths(Disk disk) throws IOException {
+    NavigableMap<Integer, String> paths = new TreeMap<>();
+    listSegments(disk).forEach(segment -> paths.put(segment, getPath(segment)));
+    for (int segment : List.copyOf(paths.keySet())) {
+      for (int next = segment + 1; !paths.containsKey(next); next++) {
+        String sparePath = findSparePath(disk, next);
+        if (sparePath == null) {
+          break;
+        }
+        paths.put(next, sparePath);
+      }
+    }
+    return paths;
+  }
+
+  private static @Nullable String findSparePath(Disk disk, int segment) throws IOException {
+    for (String path : listSparePaths(disk)) {
+      try (DiskFile file = disk.openFile(path)) {
+        if (readHeader(segment, file).isPresent()) {
+          return path;
+        }
+      }
+    }
+    return null;
   }
 
   static ByteBuffer encodeHeader(int segment, int previousEndOffset) {

@@ -16,7 +16,7 @@ import java.nio.ByteBuffer;
  * Appends records to one segment file. One thread uses it.
  *
  * <p>A sync that changes no file metadata needs no commit of the file system's journal. A segment
- * therefore reuses an old file if there is one, and otherwise grows in zero-filled steps ahead of
+ * therefore uses a spare file if there is one, and otherwise grows in zero-filled steps ahead of
  * the records. The old records are invalid, because their checksums cover the segment number.
  */
 final class SegmentWriter implements Closeable {
@@ -32,46 +32,51 @@ final class SegmentWriter implements Closeable {
   private int writtenOffset;
   private int syncedOffset;
 
-  private SegmentWriter(Disk disk, long position, int segmentBytes) throws IOException {
+  private SegmentWriter(Disk disk, String path, long position, int segmentBytes)
+      throws IOException {
     segment = LogPosition.getSegment(position);
     growthBytes = Math.clamp(segmentBytes / GROWTH_STEPS_PER_SEGMENT, 1, BUFFER_BYTES);
     buffer = ByteBuffer.allocate(Math.min(BUFFER_BYTES, segmentBytes));
-    try (DiskFile existingFile = disk.openFile(SegmentFormat.getPath(segment))) {
+    try (DiskFile existingFile = disk.openFile(path)) {
       fileBytes = Math.toIntExact(existingFile.getSize());
     }
-    file = disk.openLogOutput(SegmentFormat.getPath(segment));
+    file = disk.openLogOutput(path);
     writtenOffset = LogPosition.getOffset(position);
     syncedOffset = writtenOffset;
   }
 
   static SegmentWriter createSegment(
       Disk disk, int segment, int previousEndOffset, int segmentBytes) throws IOException {
-    writeHeader(disk, SegmentFormat.getPath(segment), segment, previousEndOffset);
+    String path = SegmentFormat.getPath(segment);
+    try (DiskFile file = disk.openFile(path)) {
+      file.write(0, SegmentFormat.encodeHeader(segment, previousEndOffset));
+      file.sync();
+    }
     disk.syncDirectory(SegmentFormat.DIRECTORY);
     long position = LogPosition.create(segment, SegmentFormat.HEADER_BYTES);
-    return new SegmentWriter(disk, position, segmentBytes);
+    return new SegmentWriter(disk, path, position, segmentBytes);
   }
 
-  /** Like {@link #createSegment}. The spare file gets its name only once its header is durable. */
-  static SegmentWriter reuseSpareFile(
-      Disk disk, int segment, int previousEndOffset, int segmentBytes) throws IOException {
-    writeHeader(disk, SegmentFormat.SPARE_PATH, segment, previousEndOffset);
-    disk.renameFile(SegmentFormat.SPARE_PATH, SegmentFormat.getPath(segment));
-    disk.syncDirectory(SegmentFormat.DIRECTORY);
-    long position = LogPosition.create(segment, SegmentFormat.HEADER_BYTES);
-    return new SegmentWriter(disk, position, segmentBytes);
+  /** Like {@link #createSegment}, with one write. The file keeps its {@code path}. */
+  static SegmentWriter useSpareFile(
+      Disk disk, String path, int segment, int previousEndOffset, int segmentBytes)
+      throws IOException {
+    var writer = new SegmentWriter(disk, path, LogPosition.create(segment, 0), segmentBytes);
+    writer.buffer.put(SegmentFormat.encodeHeader(segment, previousEndOffset));
+    writer.sync();
+    return writer;
   }
 
   /** Removes the bytes from {@code endPosition} on, and makes those before it durable. */
   static SegmentWriter resumeSegment(Disk disk, long endPosition, int segmentBytes)
       throws IOException {
-    try (DiskFile file =
-        disk.openFile(SegmentFormat.getPath(LogPosition.getSegment(endPosition)))) {
+    String path = SegmentFormat.getPath(LogPosition.getSegment(endPosition));
+    try (DiskFile file = disk.openFile(path)) {
       file.truncate(LogPosition.getOffset(endPosition));
       file.sync();
     }
     disk.syncDirectory(SegmentFormat.DIRECTORY);
-    return new SegmentWriter(disk, endPosition, segmentBytes);
+    return new SegmentWriter(disk, path, endPosition, segmentBytes);
   }
 
   long getEndPosition() {
@@ -109,14 +114,6 @@ final class SegmentWriter implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
-  }
-
-  private static void writeHeader(Disk disk, String path, int segment, int previousEndOffset)
-      throws IOException {
-    try (DiskFile file = disk.openFile(path)) {
-      file.write(0, SegmentFormat.encodeHeader(segment, previousEndOffset));
-      file.sync();
-    }
   }
 
   private void encodeRecord(ByteBuffer target, long position, MessageLite payload)

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * dirty pages, and a second sync would then report success for data that is not on the disk.
  */
 public final class WriteAheadLog implements AutoCloseable {
+  private interface FileTask {
+    void runTask() throws IOException;
+  }
+
   private record PendingRecord(long position, MessageLite payload) {}
 
   private record Batch(List<PendingRecord> records, List<Runnable> callbacks) {
@@ -43,6 +47,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final Disk disk;
   private final Executor writeExecutor;
   private final Executor archiveExecutor;
+  private final Executor fileExecutor;
   private final Timer syncTimer;
   private final Counter writtenBytes;
   private final AtomicLong unsyncedBytes = new AtomicLong();
@@ -57,7 +62,10 @@ public final class WriteAheadLog implements AutoCloseable {
   private final Object writerLock = new Object();
   private SegmentWriter writer;
   private @Nullable EndPositionFile endPositionFile;
+  private boolean isSpareRequested;
   private boolean isStopped;
+
+  private volatile boolean isClosed;
 
   private WriteAheadLog(
       NodeRuntime runtime,
@@ -76,6 +84,7 @@ public final class WriteAheadLog implements AutoCloseable {
     this.writer = writer;
     writeExecutor = runtime.createSerialExecutor("wal-writer");
     archiveExecutor = runtime.createSerialExecutor("wal-archive");
+    fileExecutor = runtime.createSerialExecutor("wal-files");
     syncTimer = runtime.getMeterRegistry().timer("anabranch.wal.sync");
     writtenBytes = runtime.getMeterRegistry().counter("anabranch.wal.written.bytes");
     endPosition = writer.getEndPosition();
@@ -182,19 +191,14 @@ public final class WriteAheadLog implements AutoCloseable {
 
   public void deleteSegmentsBefore(int segment) {
     checkArgument(segment <= getLastSegment(), "segment %s is not on the disk yet", segment);
-    archiveExecutor.execute(
-        () -> {
-          try {
-            archive.deleteSegmentsBefore(segment);
-          } catch (IOException exception) {
-            runtime.halt("cannot delete a segment of the write-ahead log", exception);
-          }
-        });
+    runFileTask(
+        archiveExecutor, "delete", () -> archive.deleteSegmentsBefore(segment, getLastSegment()));
   }
 
   /** Waits for a running write, and discards the records that are still queued. */
   @Override
   public void close() {
+    isClosed = true;
     synchronized (writerLock) {
       isStopped = true;
       try (EndPositionFile _ = endPositionFile) {
@@ -247,16 +251,52 @@ public final class WriteAheadLog implements AutoCloseable {
       endPositionFile = EndPositionFile.create(disk, writer.getEndPosition());
     }
     durablePosition = writer.getEndPosition();
+    if (!isSpareRequested && LogPosition.getOffset(durablePosition) >= segmentBytes / 2) {
+      isSpareRequested = true;
+      runFileTask(fileExecutor, "prepare", () -> archive.prepareSpareFile(segmentBytes));
+    }
     unsyncedBytes.addAndGet(-payloadBytes);
     writtenBytes.increment((double) payloadBytes);
     syncTimer.record(runtime.getClock().getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
   }
 
   private void startSegment(int segment) throws IOException {
-    writer.sync();
-    writer.close();
-    int previousEndOffset = LogPosition.getOffset(writer.getEndPosition());
-    writer = archive.startSegment(segment, previousEndOffset, segmentBytes);
-    lastSegmentFile.writeSegment(segment);
+    SegmentWriter previous = writer;
+    previous.sync();
+    int previousEndOffset = LogPosition.getOffset(previous.getEndPosition());
+    String sparePath = archive.pollSparePath();
+    writer =
+        sparePath == null
+            ? SegmentWriter.createSegment(disk, segment, previousEndOffset, segmentBytes)
+            : SegmentWriter.useSpareFile(disk, sparePath, segment, previousEndOffset, segmentBytes);
+    if (sparePath != null) {
+      archive.addUnnamedSegment(segment, sparePath);
+    }
+    isSpareRequested = false;
+    runFileTask(
+        fileExecutor,
+        "start",
+        () -> {
+          previous.close();
+          archive.nameSegments();
+          disk.syncDirectory(SegmentFormat.DIRECTORY);
+          lastSegmentFile.writeSegment(segment);
+        });
+  }
+
+  private void runFileTask(Executor executor, String operation, FileTask task) {
+    executor.execute(
+        () -> {
+          try {
+            if (!isClosed) {
+              task.runTask();
+            }
+          } catch (IOException exception) {
+            runtime.halt(
+                "cannot %s a segment of the write-ahead log: %s"
+                    .formatted(operation, exception.getMessage()),
+                exception);
+          }
+        });
   }
 }

@@ -228,7 +228,8 @@ class OldDiskTest extends OldDiskFixture {
     cluster.getScheduler().runFor(EXCLUSION_TIME);
     VirtualDisk slowDisk = cluster.getMachine(BYSTANDER).getDisk();
     cluster.startNode(BYSTANDER);
-    slowDisk.setSyncLatency(Duration.ofSeconds(1));
+    // Each sync takes at least half of this, so none ends before the next failure.
+    slowDisk.setSyncLatency(Duration.ofSeconds(2));
     cluster.getScheduler().runFor(Duration.ofMillis(900));
     assertThat(cluster.getHost(BYSTANDER).getStatuses()).allMatch(ReplicaStatus::recovering);
 

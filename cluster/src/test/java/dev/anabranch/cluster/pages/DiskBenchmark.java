@@ -82,7 +82,7 @@ final class DiskBenchmark {
         var synced = new CompletableFuture<Long>();
         log.sync(() -> synced.complete((System.nanoTime() - startNanos) / 1000));
         (segment == lastSegment ? latencies : switchLatencies).add(synced.join());
-        if (segment != lastSegment && segment % 4 == 0) {
+        if (segment != lastSegment && segment % 3 == 0) {
           log.deleteSegmentsBefore(segment);
         }
         lastSegment = segment;

@@ -150,7 +150,7 @@ class WriteAheadLogTest {
     fixture.writeBatches(40);
     List<String> paths =
         fixture.machine.getDisk().getFilePaths().stream()
-            .filter(path -> path.startsWith("wal/"))
+            .filter(path -> path.endsWith(".log"))
             .toList();
     // Without its first segment a log looks truncated. The replicas detect that.
     int firstIndex = damage == Damage.DELETION ? 1 : 0;
