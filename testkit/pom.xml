@@ -33,4 +33,19 @@
       <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../bin</directory>
+        <includes>
+          <include>server.options</include>
+        </includes>
+        <targetPath>dev/anabranch/testkit/cluster</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -51,7 +51,7 @@ public final class ConfinedCluster implements AutoCloseable {
               .setFirstSiteCores(cores.subList(0, coreCount))
               .addJvmOptions(
                   List.of(
-                      "-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"))
+                      "-Xms2g", "-Xmx2g"))
               .addDefaultSetting("resources.store-memory", "256MiB")
               .addDefaultSetting("resources.workflow-cache-size", "16MiB");
       overrides.accept(options);

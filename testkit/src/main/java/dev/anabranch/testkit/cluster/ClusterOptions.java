@@ -7,6 +7,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.testkit.link.LinkProfile;
 import dev.anabranch.testkit.link.NetworkConfig.SiteLink;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.io.Resources;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,21 +52,6 @@ public record ClusterOptions(
   public static final List<String> SHORT_RUN_JVM_OPTIONS =
       List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
-  /** The options that {@code bin/anabranch} gives a server. See journal/jvm-options.md. */
-  static final List<String> SERVER_JVM_OPTIONS =
-      List.of(
-          "-XX:MaxGCPauseMillis=10",
-          "-XX:MaxTenuringThreshold=2",
-          "-XX:Tier0InvokeNotifyFreqLog=2",
-          "-XX:Tier3InvocationThreshold=4",
-          "-XX:Tier3MinInvocationThreshold=4",
-          "-XX:Tier3CompileThreshold=100",
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:G1NewSizePercent=25",
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=1000",
-          "-XX:NmethodSweepActivity=0");
-
   public ClusterOptions {
     checkArgument(
         siteCount == 1 || siteCount == 3, "the site count is %s, expected 1 or 3", siteCount);
@@ -87,6 +75,14 @@ public record ClusterOptions(
   /** Starts from three sites of three nodes on free ports, with no delay. */
   public static Builder newBuilder() {
     return new Builder();
+  }
+
+  /** Returns the options that {@code bin/anabranch} gives a server. */
+  static List<String> readServerJvmOptions() throws IOException {
+    return Resources.readLines(Resources.getResource(ClusterOptions.class, "server.options"), UTF_8)
+        .stream()
+        .filter(line -> line.startsWith("-"))
+        .toList();
   }
 
   List<SiteLink> createSiteLinks() {

@@ -131,7 +131,7 @@ public final class LocalCluster implements SiteControl, AutoCloseable {
       // With less than a processor each, compiler and collector threads would starve the nodes.
       jvmOptions.addAll(ClusterOptions.SHORT_RUN_JVM_OPTIONS);
     } else if (!state.options().jvmOptions().containsAll(ClusterOptions.SHORT_RUN_JVM_OPTIONS)) {
-      jvmOptions.addAll(ClusterOptions.SERVER_JVM_OPTIONS);
+      jvmOptions.addAll(ClusterOptions.readServerJvmOptions());
     }
     jvmOptions.addAll(state.options().jvmOptions());
     for (LocalNode node : state.resolveTarget(target)) {
