@@ -48,6 +48,12 @@ final class RocksTuning implements AutoCloseable {
    */
   private static final int MAX_MEMTABLE_COUNT = 3;
 
+  /** The share of the block cache from which data blocks cannot evict indexes and filters. */
+  private static final double INDEX_CACHE_SHARE = 0.8;
+
+  /** Covers 1 TiB in files of 64 MiB. RocksDB lowers it to the limit of the process. */
+  private static final int MAX_OPEN_FILE_COUNT = 16_384;
+
   private static final int BLOCK_BYTES = 4 * 1024;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int MIN_LEVEL_0_FILE_COUNT = 10;
@@ -84,7 +90,12 @@ final class RocksTuning implements AutoCloseable {
         MIN_BUDGET_BYTES,
         memoryBudgetBytes);
     long memtableBytes = Math.min(memoryBudgetBytes / 2 / MAX_MEMTABLE_COUNT, MAX_MEMTABLE_BYTES);
-    blockCache = new LRUCache(memoryBudgetBytes - memtableBytes * MAX_MEMTABLE_COUNT);
+    blockCache =
+        new LRUCache(
+            memoryBudgetBytes - memtableBytes * MAX_MEMTABLE_COUNT,
+            /* numShardBits= */ -1,
+            /* strictCapacityLimit= */ false,
+            INDEX_CACHE_SHARE);
     options
         .setCreateIfMissing(true)
         .setMergeOperator(appendOperator)
@@ -94,7 +105,7 @@ final class RocksTuning implements AutoCloseable {
         .setMaxLogFileSize(16 * MEBIBYTE)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
-        .setMaxOpenFiles(4096)
+        .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
         .setMaxFileOpeningThreads(2)
         .useFixedLengthPrefixExtractor(FILTER_PREFIX_BYTES)
         .setTableFormatConfig(createTableConfig());

@@ -49,9 +49,7 @@ public final class ConfinedCluster implements AutoCloseable {
               .setPartitionCount(PARTITION_COUNT)
               .setRoundTrips(Duration.ofMillis(40), Duration.ofMillis(150))
               .setFirstSiteCores(cores.subList(0, coreCount))
-              .addJvmOptions(
-                  List.of(
-                      "-Xms2g", "-Xmx2g"))
+              .addJvmOptions(List.of("-Xms2g", "-Xmx2g"))
               .addDefaultSetting("resources.store-memory", "256MiB")
               .addDefaultSetting("resources.workflow-cache-size", "16MiB");
       overrides.accept(options);

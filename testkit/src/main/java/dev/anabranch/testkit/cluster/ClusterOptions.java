@@ -1,14 +1,14 @@
 package dev.anabranch.testkit.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.testkit.link.LinkProfile;
 import dev.anabranch.testkit.link.NetworkConfig.SiteLink;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
