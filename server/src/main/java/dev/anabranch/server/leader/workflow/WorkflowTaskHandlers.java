@@ -94,9 +94,7 @@ final class WorkflowTaskHandlers {
       return repeatTask(call, update, token);
     }
     call.getTaskStarter().getMissPredictor().recordTaskCompletion(call.getKey());
-    if (Runs.findIndex(
-            request.getCommandsList(), Command::hasRequestCancelActivityTaskCommandAttributes)
-        >= 0) {
+    if (cancelsActivity(request)) {
       update.salvageWaitingSteps();
     }
     // A worker at another site keeps the run only to finish a local activity.
@@ -157,6 +155,12 @@ final class WorkflowTaskHandlers {
             ? starter.startHeartbeatTask(update, request.getIdentity(), call.getCallId())
             : starter.startWorkflowTask(update, request.getIdentity(), call.getCallId(), true);
     return nextTask.thenApply(task -> addWorkflowTask(response, task));
+  }
+
+  private static boolean cancelsActivity(RespondWorkflowTaskCompletedRequest request) {
+    return Runs.findIndex(
+            request.getCommandsList(), Command::hasRequestCancelActivityTaskCommandAttributes)
+        >= 0;
   }
 
   private static boolean canStartEagerly(
