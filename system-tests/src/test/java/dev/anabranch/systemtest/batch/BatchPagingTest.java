@@ -69,6 +69,18 @@ final class BatchPagingTest {
     assertThat(describeBatch(west).getFailureOperationCount()).isBetween(100L, 200L);
   }
 
+  @Test
+  void fastBatchSignalsEachWorkflowOnceInOnePage() {
+    IntStream.range(0, 1_200).forEach(index -> east.startWorkflow("shipment-" + index));
+
+    startBatch(east, createSignalRequest().setMaxOperationsPerSecond(10_000));
+    scenario.waitUntil("a page", () -> describeBatch(east).getCompleteOperationCount() > 0);
+
+    assertThat(describeBatch(east).getCompleteOperationCount()).isEqualTo(1_200);
+    assertThat(IntStream.range(0, 1_200))
+        .allMatch(index -> countSignals(east, "shipment-" + index) == 1);
+  }
+
   /** The long list of values makes each row costly, so that one scan reads only a few runs. */
   @Test
   void batchFindsMatchesThatAreSeveralScansApart() {

@@ -27,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One step of a batch operation: store the next page of runs as pending, call them all at once when
- * that is confirmed, and count the outcomes. A page therefore takes two round trips to a standby.
+ * One step of a batch operation: store the next page of runs as pending, call them when that is
+ * confirmed, and count the outcomes. A page therefore takes two round trips to a standby.
  *
  * <p>A run whose call has no final answer stays pending. Later steps repeat up to one page of such
  * calls, beside their own page.
@@ -44,10 +44,13 @@ record BatchStep(
 
   private static final double DEFAULT_OPERATIONS_PER_SECOND = 200;
   private static final int DEFAULT_PAGE_SIZE = 100;
-  private static final int MAX_PAGE_SIZE = 500;
+  private static final int MAX_PAGE_SIZE = 2_500;
 
   /** Each step stores the list of pending runs twice. */
   private static final int MAX_PENDING_COUNT = 1_000;
+
+  /** A batch with large pages can exceed that count, up to two pages or this size. */
+  private static final int MAX_PENDING_BYTES = 1 << 20;
 
   @Override
   public CompletableFuture<?> runStep(Partition partition, WorkflowKey key) {
@@ -94,7 +97,9 @@ record BatchStep(
         Math.max(progress.getMaxStartTimeMillis(), progress.getStartTimeMillis()));
     BatchTargets targets = new BatchTargets(calls, lister, inspector, batch);
     int pageSize =
-        Math.min(getPageSize(batch), MAX_PENDING_COUNT - progress.getPendingTargetsCount());
+        Math.min(
+            getPageSize(batch),
+            getPendingLimit(batch, progress.build()) - progress.getPendingTargetsCount());
     boolean isFirstPage = progress.getNextPageToken().isEmpty() && !progress.getIsRereading();
     return (progress.getTotalCount() == 0 && isFirstPage
             ? targets.estimateRunCount()
@@ -129,6 +134,7 @@ record BatchStep(
     int earlierCount = Math.max(0, progress.getPendingTargetsCount() - pageSize);
     // A random offset gives each earlier run its turn, and needs no write while all are refused.
     int offset = earlierCount > pageSize ? runtime.getRandom().nextInt(earlierCount) : 0;
+    InspectionWindow window = new InspectionWindow(runtime.getDataLoops().getFirst());
     return Futures.collectAll(
             IntStream.range(0, progress.getPendingTargetsCount())
                 .mapToObj(
@@ -140,16 +146,18 @@ record BatchStep(
                                     intents,
                                     job,
                                     progress.getPendingTargets(index))
-                                .applyOperation()
+                                .applyOperation(window)
                             : completedFuture(TargetCall.Outcome.UNANSWERED))
                 .toList())
-        .thenApply(outcomes -> countOutcomes(progress, outcomes));
+        .thenApply(outcomes -> countOutcomes(job, outcomes));
   }
 
-  private static BatchProgress countOutcomes(
-      BatchProgress progress, List<TargetCall.Outcome> outcomes) {
+  private static BatchProgress countOutcomes(Job job, List<TargetCall.Outcome> outcomes) {
+    BatchProgress progress = job.progress().getBatch();
     // Deferred runs must not keep the remaining pages from being read.
-    boolean isFull = outcomes.size() >= MAX_PENDING_COUNT && !progress.getHasReadLastPage();
+    boolean isFull =
+        outcomes.size() >= getPendingLimit(job.definition().getBatch(), progress)
+            && !progress.getHasReadLastPage();
     BatchProgress.Builder next = progress.toBuilder().clearPendingTargets();
     for (int index = 0; index < outcomes.size(); index++) {
       TargetCall.Outcome outcome = outcomes.get(index);
@@ -192,6 +200,12 @@ record BatchStep(
 
   private static long getProcessedCount(BatchProgressOrBuilder progress) {
     return progress.getCompletedCount() + progress.getFailedCount();
+  }
+
+  private static int getPendingLimit(StartBatchOperationRequest batch, BatchProgress progress) {
+    return progress.getSerializedSize() > MAX_PENDING_BYTES
+        ? MAX_PENDING_COUNT
+        : Math.max(MAX_PENDING_COUNT, 2 * getPageSize(batch));
   }
 
   /** A high rate needs larger pages, because each one takes two round trips. */

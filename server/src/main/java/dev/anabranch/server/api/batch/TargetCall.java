@@ -36,13 +36,15 @@ record TargetCall(
     UNANSWERED
   }
 
-  CompletableFuture<Outcome> applyOperation() {
-    return inspector
-        .inspectTarget(
-            job.definition().getBatch().getNamespace(),
-            job.progress().getBatch(),
-            BatchSegment.getDefaultInstance(),
-            target)
+  CompletableFuture<Outcome> applyOperation(InspectionWindow window) {
+    return window
+        .runInspection(
+            () ->
+                inspector.inspectTarget(
+                    job.definition().getBatch().getNamespace(),
+                    job.progress().getBatch(),
+                    BatchSegment.getDefaultInstance(),
+                    target))
         .thenCompose(this::applyToRun)
         .exceptionally(failure -> classifyFailure(Futures.requireApiException(failure)));
   }

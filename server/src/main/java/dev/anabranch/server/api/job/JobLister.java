@@ -18,7 +18,8 @@ public record JobLister(ServerCalls calls, ChainLister lister) {
   public CompletableFuture<Page> listJobs(
       String namespace, String query, int pageSize, ByteString pageToken) {
     var selection = new ChainLister.Selection(namespace, query, /* cutoffMillis= */ 0);
-    return calls.runList(context -> readPage(selection, pageSize, pageToken, context));
+    int limit = ChainLister.limitPageSize(pageSize);
+    return calls.runList(context -> readPage(selection, limit, pageToken, context));
   }
 
   /** An empty page would end the iteration of some SDKs. */

@@ -56,6 +56,11 @@ public final class ChainLister {
     return IndexScan.getKeyOrder(token.getOrder()).compare(sortKey, token.getCursor()) <= 0;
   }
 
+  /** Returns the size of a page for a client, whose {@code pageSize} is 0 for the default. */
+  public static int limitPageSize(int pageSize) {
+    return VisibilityClient.limitPageSize(pageSize);
+  }
+
   /** Fails with {@code INVALID_ARGUMENT} unless {@link #listPage} accepts {@code queryText}. */
   public CompletableFuture<Void> validateQuery(String namespace, String queryText) {
     return client
@@ -80,7 +85,7 @@ public final class ChainLister {
                     query.filter(),
                     selection.getOrder(),
                     query.groupsByStatus()))
-        .thenCompose(query -> client.listRuns(query, pageSize, pageToken, context))
+        .thenCompose(query -> client.readPage(query, pageSize, pageToken, context))
         .thenApply(page -> new Page(page.runs(), page.nextPageToken()));
   }
 

@@ -92,8 +92,18 @@ final class VisibilityClient {
     }
   }
 
+  static int limitPageSize(int pageSize) {
+    return pageSize > 0 ? Math.min(pageSize, MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
+  }
+
+  /** Lists a page for a client, whose {@code pageSize} is 0 for the default. */
   CompletableFuture<RunPage> listRuns(
       VisibilityQuery query, int pageSize, ByteString pageToken, CallContext context) {
+    return readPage(query, limitPageSize(pageSize), pageToken, context);
+  }
+
+  CompletableFuture<RunPage> readPage(
+      VisibilityQuery query, int limit, ByteString pageToken, CallContext context) {
     requireListQuery(query);
     ListPageToken token = PageTokens.parseToken(ListPageToken.parser(), pageToken);
     if (!pageToken.isEmpty()
@@ -101,7 +111,6 @@ final class VisibilityClient {
             || !token.getOrder().equals(query.order()))) {
       throw PageTokens.createTokenError();
     }
-    int limit = pageSize > 0 ? Math.min(pageSize, MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
     return fillPage(query, new PageBuilder(query, limit, token.getCursor()), context);
   }
 
@@ -133,9 +142,11 @@ final class VisibilityClient {
 
   private CompletableFuture<RunPage> fillPage(
       VisibilityQuery query, PageBuilder page, CallContext context) {
-    // Hashing spreads the runs evenly, so twice a partition's share rarely needs a second round.
+    // Hashing spreads the runs evenly, so this margin over a partition's share rarely needs a
+    // second round.
     int missingCount = page.limit + 1 - page.runs.size();
-    int partitionLimit = 2 * missingCount / topology.getPartitionCount() + 5;
+    double share = (double) missingCount / topology.getPartitionCount();
+    int partitionLimit = (int) (share + Math.min(share, 4 * Math.sqrt(share))) + 5;
     ScanRequest.Builder request =
         createRequest(query)
             .setCursor(page.cursor)
