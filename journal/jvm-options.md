@@ -58,9 +58,9 @@ RocksDB uses, and its effect on latency was not measured.
 Java code ran five times slower at 300 steps/s than at 10,000, which looked like TLB misses in a virtual
 machine. Two clusters ran side by side at 1,000 steps/s: 1,285, 1,334 and 1,432 µs per step without
 `UseTransparentHugePages`, and 1,386, 1,413 and 1,423 with it. A second pair gave 1,119 to 1,188 and
-1,065 to 1,235. It is off.
+1,065 to 1,235.
 
-Under `cold`, one run on one machine was about 9% cheaper with huge pages. `bench --cores` turns them on for its nodes.
+Under `cold`, one run on one machine was about 9% cheaper with huge pages. They are [now on](#one-set-of-options).
 
 ## Recompilation
 
@@ -82,3 +82,18 @@ each changed a node's total by less than the noise.
 
 `G1NewSizePercent=25` keeps the pause goal from shrinking the young generation, which would promote the objects of steps that
 are still running. Its gain alone was not measured.
+
+## One set of options
+
+`bench --cores` had huge pages and a pre-touched heap, and `anabranch server` had neither. Both now read `bin/server.options`.
+
+Different options on the three nodes of one site share all noise but that of their compactions. Under `cold`, in µs per step and node:
+
+| Steps/s | G1 | G1 without huge pages | Serial, young generation of 512 MiB |
+| --- | --- | --- | --- |
+| 3,500 | 446 | 436 | 392 |
+| 4,300 | 380 | 370 | 371 |
+| 5,027, saturated | 341 | 340 | 339 |
+
+Neither matters here. Huge pages gained 8 and 9% on two other guests, and cost an idle node 15 MB, so they are on. The parallel collector on all nodes took 1,007 µs
+against 1,013 and 1,051, with pauses of 7 ms against 10. That does not pay for full collections that can outlast a lease.

@@ -2,13 +2,13 @@
 
 ## Problem
 
-The p99 of `cold` exceeds 50 ms at about half of the saturation throughput. These measurements look for the causes. No default was changed.
+The p99 of `cold` exceeds 50 ms at about half of the saturation throughput. These measurements look for the causes.
 
 ## A closed loop that was not closed
 
 `cold --saturate` did not exit in 79ede374. The suspect was a spin in the choice of a workflow. By the code, the spin was an effect: an operation
 ended when its signal was acknowledged, so nothing bounded the backlog of steps. Since 2defe2c0 an operation waits for its step. Closed-loop
-figures of `cold` and `signals` before and after that commit are not comparable. Closed loops at a fixed concurrency now exit; `--saturate` itself was not run again.
+figures of `cold` and `signals` before and after that commit are not comparable. `--saturate` has since run to its end, and `--progress-timeout` ended a run against a paused node.
 
 ## Variants
 
@@ -36,8 +36,44 @@ anabranch bench --cores 6 --dir sites --population pop --workload cold --size 80
 - The load generator costs 1,600 µs per step, 400 of them on the network threads of its three connections. That caps it near 7,500 steps/s
   (computed), and its queues count as the server's latency well before that.
 
-## Not tried
+## The tail is the body
 
-- One wake-up per call in the load generator, and more connections.
-- Flushes at different times on the replicas.
-- The time that threads wait for one of a node's two cores, from the second field of `schedstat`. The p50 is 11 ms at half load even in memory.
+The guess above, that flushes and compactions cause the tail, was wrong. An instrumented e533c535 logged each safepoint, flush and log sync above 5 ms at the
+active site, and the end and latency of each step. A step is **quiet** if it ended neither during such an event nor within 60 ms after it.
+The command is the one above with `--rate 2500,3500,4300,0 --duration 10s --warm-up 16s`. One run per row.
+
+| Variant | p50/p99/quiet p99 at 2,500, ms | At 3,500 | At 4,300 | Closed loop, steps/s | Active µs | KB per replica at 3,500 | Wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Default | 15/54/40 | 22/79/61 | overloaded | 4,955 | 1,013 | 9.9 | 101 |
+| Default | 17/53/44 | 21/81/76 | 30/93/91 | 4,951 | 1,051 | 9.3 | 6.5 |
+| Parallel collector | 14/40/36 | 20/56/51 | 28/100/81 | 5,176 | 1,007 | 9.5 | 6.0 |
+| One node without huge pages, one with the serial collector | 14/47/36 | 19/53/51 | 30/104/102 | 5,027 | 1,022 | 9.6 | 2.1 |
+| A flush per 256 MiB of log | 15/44/37 | 19/54/52 | 33/141/127 | 4,713 | 1,083 | 8.0 | 24 |
+| That with 768 MiB of store memory | 14/41/35 | 18/59/54 | 28/127/103 | 5,001 | 1,053 | 8.5 | 4.2 |
+
+- **The quiet p99 is still 2.5 times the p50.** Without any stall, the limit of 50 ms would be met only while the p50 is under 20 ms. The p50 is 14 ms with a third of the
+  cores idle, because a step waits for a dozen loop cycles and for a core in between.
+- **Threads wait for a core.** At 4,300 steps/s, the log's thread was runnable and waiting for 27% of the time, and each loop for 20% (`schedstat`).
+- **Slow syncs** came 3 to 26 times a second. At 2,500 steps/s they covered 17 to 27% of the time, and 54 to 84% of the slowest hundredth of the steps. They add 4 to 14 ms to the p99.
+- **Flushes** covered 1 to 16% of the time, and more than twice their share of the slowest steps in only 5 of 22 phases. Staggering them was therefore not built.
+  Rarer flushes save about a tenth of the bytes, and no CPU.
+- **Pauses** of 10 ms covered 7 to 20% of the time, and 1 to 36% of the slowest steps.
+
+## The block cache
+
+`new LRUCache(bytes)` has no priority pool, so the priority of index and filter blocks had no effect. Read calls per random lookup, in 3 million rows of 264 bytes:
+
+| Pool | 32 MiB of store memory | 48 MiB | 64 MiB |
+| --- | --- | --- | --- |
+| None | 1.92 | 1.52 | 1.25 |
+| 0.5 | 1.65 | 1.22 | 1.02 |
+| 0.8, which is now the default | 1.40 | 1.00 | 0.98 |
+
+Data blocks use whatever the pool leaves free. The limit of open files rose from 4,096 to 16,384, which matters only above 256 GiB and was not measured.
+Column families were not built: they would separate histories from short-lived rows, which the [page files](page-files.md) do better, and recovery would need atomic flushes.
+
+## The load generator
+
+Its profile is flat: a quarter each parses responses, sends requests and serves connections. One wake-up per call, instead of three, did not lower its CPU time of about
+1,600 µs per step, of which the connections' threads still take 440. What removes the cap is three connections per node in place of one: for polls, for completions, and for signals and histories.
+More connections give the server smaller batches, so the workload is not easier.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Runs one workload, on a new task queue and with new workflow IDs. */
 public final class Benchmark {
@@ -76,10 +77,12 @@ public final class Benchmark {
         workers.add(benchmark.startFleet(sites.getFirst()));
       } else {
         for (String address : options.addresses()) {
-          // As in production, a worker's polls do not share a connection with the signals.
-          SiteClient connection = connectTo(address, options, missCounter);
-          workerConnections.add(connection);
-          workers.add(benchmark.startWorker(workers.size(), connection, sites.get(workers.size())));
+          Supplier<SiteClient> connector =
+              () -> {
+                workerConnections.add(connectTo(address, options, missCounter));
+                return workerConnections.getLast();
+              };
+          workers.add(benchmark.startWorker(workers.size(), sites.get(workers.size()), connector));
         }
       }
       try (Closeable _ = benchmark.startTimeline()) {
@@ -129,14 +132,22 @@ public final class Benchmark {
     }
   }
 
-  private BenchWorker startWorker(int workerIndex, SiteClient site, SiteClient historySite) {
+  /** One thread serves a connection, so a protocol worker spreads its calls over three. */
+  private BenchWorker startWorker(
+      int workerIndex, SiteClient site, Supplier<SiteClient> connector) {
+    BenchWorker.Settings settings = getWorkerSettings();
     return switch (options.driver()) {
-      case SDK -> new SdkWorker(site, ledger, getWorkerSettings(), /* scalesPollers= */ false);
+      case SDK -> new SdkWorker(connector.get(), ledger, settings, /* scalesPollers= */ false);
       case AUTOSCALING ->
-          new SdkWorker(site, ledger, getWorkerSettings(), /* scalesPollers= */ true);
+          new SdkWorker(connector.get(), ledger, settings, /* scalesPollers= */ true);
       case PROTOCOL ->
           new ProtocolWorker(
-              workerIndex, historySite, site.getWorkflowService(), ledger, getWorkerSettings());
+              workerIndex,
+              site,
+              connector.get().getWorkflowService(),
+              connector.get().getWorkflowService(),
+              ledger,
+              settings);
     };
   }
 

@@ -44,6 +44,7 @@ final class ProtocolWorker implements BenchWorker {
   private static final int MAX_EXCESS_COUNT = 100;
 
   private final SiteClient client;
+  private final WorkflowServiceBlockingStub pollService;
   private final WorkflowServiceBlockingStub service;
   private final StepLedger ledger;
   private final String identity;
@@ -63,18 +64,26 @@ final class ProtocolWorker implements BenchWorker {
   private final ExecutorService activityThreads = Executors.newVirtualThreadPerTaskExecutor();
 
   ProtocolWorker(int workerIndex, SiteClient client, StepLedger ledger, Settings settings) {
-    this(workerIndex, client, client.getWorkflowService(), ledger, settings);
+    this(
+        workerIndex,
+        client,
+        client.getWorkflowService(),
+        client.getWorkflowService(),
+        ledger,
+        settings);
   }
 
   /** A worker with the same {@code workerIndex} and task queue has the same sticky queue. */
   ProtocolWorker(
       int workerIndex,
       SiteClient client,
+      WorkflowServiceBlockingStub pollService,
       WorkflowServiceBlockingStub service,
       StepLedger ledger,
       Settings settings) {
     this.client = client;
     this.ledger = ledger;
+    this.pollService = pollService;
     this.service = service;
     stickiness = createStickiness(settings.taskQueue(), ledger.getFirstIndex() + workerIndex);
     identity = stickiness.getWorkerTaskQueue().getName();
@@ -142,7 +151,7 @@ final class ProtocolWorker implements BenchWorker {
     PollWorkflowTaskQueueResponse task = PollWorkflowTaskQueueResponse.getDefaultInstance();
     try {
       task =
-          service.pollWorkflowTaskQueue(
+          pollService.pollWorkflowTaskQueue(
               PollWorkflowTaskQueueRequest.newBuilder()
                   .setNamespace(client.getNamespace())
                   .setTaskQueue(isSticky ? stickiness.getWorkerTaskQueue() : normalQueue)
@@ -162,7 +171,7 @@ final class ProtocolWorker implements BenchWorker {
 
   private void pollActivityTask() {
     PollActivityTaskQueueResponse task =
-        service.pollActivityTaskQueue(
+        pollService.pollActivityTaskQueue(
             PollActivityTaskQueueRequest.newBuilder()
                 .setNamespace(client.getNamespace())
                 .setTaskQueue(normalQueue)

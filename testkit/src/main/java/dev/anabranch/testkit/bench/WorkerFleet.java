@@ -53,9 +53,8 @@ final class WorkerFleet implements BenchWorker {
                   missCounter)
               .build();
       channels.add(channel);
-      workers.add(
-          new ProtocolWorker(
-              index, client, WorkflowServiceGrpc.newBlockingStub(channel), ledger, workerSettings));
+      var service = WorkflowServiceGrpc.newBlockingStub(channel);
+      workers.add(new ProtocolWorker(index, client, service, service, ledger, workerSettings));
     }
   }
 
