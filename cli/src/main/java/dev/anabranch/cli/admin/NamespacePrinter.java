@@ -67,6 +67,10 @@ final class NamespacePrinter {
       printField(output, "Multi-site", describeDurability(settings));
       printField(
           output,
+          "Max lag",
+          settings.hasMaxReplicationLag() ? formatDuration(settings.getMaxReplicationLag()) : "");
+      printField(
+          output,
           "Unknown workflows",
           settings.hasUnknownWorkflowTimeout()
               ? "refused "

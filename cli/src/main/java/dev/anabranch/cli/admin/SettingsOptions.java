@@ -77,6 +77,15 @@ final class SettingsOptions {
   }
 
   @Option(
+      names = "--max-replication-lag",
+      paramLabel = "DURATION",
+      description =
+          "Slow starts, then signals and tasks, so that a failover rolls back about this much at most. From 1s to 1d. Initially 0s, which means no limit.")
+  void setMaxReplicationLag(Duration lag) {
+    update.setMaxReplicationLag(Durations.fromMillis(lag.toMillis()));
+  }
+
+  @Option(
       names = "--salvage-by-input-activity-types",
       paramLabel = "TYPE[,TYPE]",
       description =

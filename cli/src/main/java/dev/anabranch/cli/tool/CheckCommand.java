@@ -1,5 +1,8 @@
 package dev.anabranch.cli.tool;
 
+import dev.anabranch.testkit.check.scenario.ThinLinkScenario;
+import dev.anabranch.testkit.check.scenario.StarvationScenario;
+import dev.anabranch.testkit.check.scenario.BacklogScenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -81,6 +84,9 @@ public final class CheckCommand implements Callable<Integer> {
     RESIZE,
     UPGRADE,
     OVERLOAD,
+    BACKLOG,
+    STARVATION,
+    THIN_LINK,
     SOAK,
     EXTERNAL;
 
@@ -122,7 +128,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--nodes",
       paramLabel = "N",
       description =
-          "failover, versioning, upgrade, stranded-storm, payments, salvage, multi-site-*: nodes per site. Default: ${DEFAULT-VALUE}.")
+          "failover, versioning, upgrade, stranded-storm, backlog, starvation, thin-link, payments, salvage, multi-site-*: nodes per site. Default: ${DEFAULT-VALUE}.")
   private int nodesPerSite = DEFAULT_NODES_PER_SITE;
 
   @Mixin private NodeOptions nodeOptions;
@@ -143,7 +149,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--scale",
       paramLabel = "FACTOR",
-      description = "stranded-storm: 1 strands 1.2 million events. Default: ${DEFAULT-VALUE}.")
+      description = "stranded-storm: 1 strands 1.2 million events. backlog: 1 queues 150,000 activities. Default: ${DEFAULT-VALUE}.")
   private double scale = 0.02;
 
   @Option(
@@ -174,7 +180,7 @@ public final class CheckCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       defaultValue = "1m",
       description =
-          "external, overload, slow-node, soak: the time with faults. Default: ${DEFAULT-VALUE}.")
+          "external, overload, slow-node, soak, starvation, thin-link: the time with faults. Default: ${DEFAULT-VALUE}.")
   private Duration duration;
 
   @Option(
@@ -188,13 +194,13 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--pollers",
       paramLabel = "N",
       description =
-          "failover-at-peak, overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
+          "backlog, failover-at-peak, overload, starvation, thin-link: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
   private int pollerCount = 128;
 
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "failover-at-peak, slow-node: steps per second. Default: ${DEFAULT-VALUE}.")
+      description = "failover-at-peak, slow-node, starvation, thin-link: steps per second. Default: ${DEFAULT-VALUE}.")
   private int stepsPerSecond = 500;
 
   @Option(
@@ -235,6 +241,7 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
+ || scenario == ScenarioName.BACKLOG || scenario == ScenarioName.STARVATION || scenario == ScenarioName.THIN_LINK
             || scenario == ScenarioName.FAILOVER_AT_PEAK
             || scenario == ScenarioName.SLOW_NODE
             || scenario == ScenarioName.UPGRADE
@@ -244,7 +251,7 @@ public final class CheckCommand implements Callable<Integer> {
             || scenario == ScenarioName.MULTI_SITE_STEPS
             || scenario == ScenarioName.MULTI_SITE_WRITES
             || scenario == ScenarioName.STRANDED_STORM,
-        "--nodes applies only to the scenarios failover, failover-at-peak, slow-node, versioning, upgrade, stranded-storm, payments, salvage and multi-site-*");
+        "--nodes applies only to the scenarios failover, failover-at-peak, slow-node, versioning, upgrade, stranded-storm, backlog, starvation, thin-link, payments, salvage and multi-site-*");
     checkArgument(
         (previousRelease != null) == (scenario == ScenarioName.UPGRADE),
         "--previous-release is required for the scenario upgrade, and not allowed for the others");
@@ -293,6 +300,9 @@ public final class CheckCommand implements Callable<Integer> {
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
       case RESIZE -> checkLocally(checker, new ResizeScenario());
       case UPGRADE -> checkLocally(checker, new UpgradeScenario(requireNonNull(previousRelease)));
+      case BACKLOG -> checkLocally(checker, new BacklogScenario((int) Math.ceil(150_000 * scale), pollerCount));
+      case STARVATION -> checkLocally(checker, new StarvationScenario(duration, stepsPerSecond, pollerCount));
+      case THIN_LINK -> checkLocally(checker, new ThinLinkScenario(duration, stepsPerSecond, pollerCount));
       case SOAK -> checkLocally(checker, new SoakScenario(duration));
       case OVERLOAD -> {
         OverloadScenario overload = new OverloadScenario(duration, pollerCount);

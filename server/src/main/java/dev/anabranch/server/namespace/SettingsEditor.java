@@ -65,6 +65,18 @@ final class SettingsEditor {
         updated.clearUnknownWorkflowTimeout();
       }
     }
+    if (update.getMaxReplicationLag().equals(Durations.ZERO)) {
+      if (update.hasMaxReplicationLag()) {
+        updated.clearMaxReplicationLag();
+      }
+    } else {
+      requireRange(
+          "max replication lag",
+          update.getMaxReplicationLag(),
+          Durations.fromSeconds(1),
+          Durations.fromDays(1));
+      updated.setMaxReplicationLag(update.getMaxReplicationLag());
+    }
     if (update.hasSalvageByInputActivityTypes()) {
       updated
           .clearSalvageByInputActivityTypes()

@@ -31,6 +31,12 @@ public interface Confirmations {
    */
   boolean hasConfirmationQuorum(String namespaceId);
 
+  /**
+   * Returns the time in which a new write is expected to be confirmed, as a share of the
+   * namespace's maximum replication lag. It is zero without that setting or a confirmation quorum.
+   */
+  double getShareOfMaxLag(String namespaceId);
+
   /** Returns whether every site of the namespace is known to store the transition {@code id}. */
   boolean isStoredAtAllSites(String namespaceId, TransitionId id);
 

@@ -162,9 +162,10 @@ final class BacklogAdmissionScenarioTest extends MemoryFixture {
 
   private ExecuteMultiOperationRequest createUpdateWithStart(String id, String queueName) {
     var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
-    request
-        .addOperationsBuilder()
-        .setStartWorkflow(createStart(id, 1).setTaskQueue(Runs.toNormalQueue(queueName)));
+    var start = createStart(id, 1).setTaskQueue(Runs.toNormalQueue(queueName));
+    // With the default priority set explicitly, the update's task does not overtake the backlog.
+    start.getPriorityBuilder().setPriorityKey(3);
+    request.addOperationsBuilder().setStartWorkflow(start);
     request.addOperationsBuilder().setUpdateWorkflow(requests.createUpdate(id, "amend"));
     return request.build();
   }

@@ -11,6 +11,11 @@ final class AdaptiveRateLimit {
 
   static final double MIN_CALLS_PER_SECOND = 50;
 
+  /**
+   * Above this delay the minimum falls in proportion, because a starved node serves fewer calls.
+   */
+  private static final double STARVATION_DELAY_MILLIS = 1_000;
+
   private static final double RATE_TIME_CONSTANT_SECONDS = 3;
   private static final double BURST_SECONDS = 0.1;
 
@@ -36,8 +41,8 @@ final class AdaptiveRateLimit {
     double elapsedSeconds = elapsedNanos / NANOS_PER_SECOND;
     updateNanos += elapsedNanos;
     admittedPerSecond *= StrictMath.exp(-elapsedSeconds / RATE_TIME_CONSTANT_SECONDS);
-    double limit =
-        Math.max(MIN_CALLS_PER_SECOND, admittedPerSecond * (2 - delayMillis / TARGET_DELAY_MILLIS));
+    double minLimit = MIN_CALLS_PER_SECOND / Math.max(1, delayMillis / STARVATION_DELAY_MILLIS);
+    double limit = Math.max(minLimit, admittedPerSecond * (2 - delayMillis / TARGET_DELAY_MILLIS));
     // Calls that come in bursts must be able to reach the limit. Otherwise the admitted rate would
     // never rise, and their refusals would keep the limit active without any delay.
     double burstSeconds =

@@ -1,19 +1,19 @@
 package dev.anabranch.server.api.frontend;
 
-import com.google.protobuf.Parser;
+import com.google.common.collect.Comparators;
+import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
-import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -35,15 +35,10 @@ final class AdmissionController {
   static final long MAX_REQUEST_BYTES = 64 << 20;
   static final long MAX_LONG_POLL_BYTES = 32 << 20;
 
+  private static final int MAX_WITHHELD_REQUEST_BYTES = 8 << 10;
+
   /** Workflows share counters by hash, which bounds the memory and needs no removal. */
   private static final int WORKFLOW_COUNTER_COUNT = 16_384;
-
-  /** Identifies the calls that add a step to a workflow. Those that end a workflow are exempt. */
-  private static final Set<Parser<?>> WAKING_REQUEST_PARSERS =
-      Set.of(
-          SignalWorkflowExecutionRequest.parser(),
-          UpdateWorkflowExecutionRequest.parser(),
-          ExecuteMultiOperationRequest.parser());
 
   private final NodeClock clock;
   private final OverloadDetector overloadDetector;
@@ -89,7 +84,7 @@ final class AdmissionController {
       checkDiskSpace();
       overloadDetector.checkStart(namespace.getId(), expectedQueues);
     }
-    if (WAKING_REQUEST_PARSERS.contains(method.requestParser()) && !method.isRepeatOnly()) {
+    if (method.wakesWorkflow()) {
       checkDiskSpace();
       overloadDetector.checkSignal(namespace.getId());
     }
@@ -116,6 +111,34 @@ final class AdmissionController {
         };
     addCalls.accept(1);
     return () -> addCalls.accept(-1);
+  }
+
+  /**
+   * Throws {@code RESOURCE_EXHAUSTED} for new work that would not be stored within {@code
+   * replyTime}.
+   */
+  void checkDeadline(WorkflowMethod<?, ?> method, Duration replyTime) {
+    if (method.isStart() || method.wakesWorkflow()) {
+      overloadDetector.checkDeadline(replyTime);
+    }
+  }
+
+  /**
+   * Fails with {@code refusal}: at once, unless the node is slow. A client without a backoff would
+   * then repeat its call faster than if the call were admitted.
+   */
+  <T> CompletableFuture<T> withholdRefusal(
+      ApiException refusal, int requestSize, CallContext context, EventLoop loop) {
+    Duration delay =
+        Comparators.min(
+            overloadDetector.getResultDelay().multipliedBy(2),
+            context.getReplyTime().multipliedBy(3).dividedBy(4));
+    if (delay.isZero() || requestSize > MAX_WITHHELD_REQUEST_BYTES) {
+      throw refusal;
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.schedule(delay, () -> result.completeExceptionally(refusal));
+    return result;
   }
 
   /** Reports an attempt that the local site has served. */

@@ -1,12 +1,6 @@
 package dev.anabranch.server.api.frontend;
 
-import com.google.protobuf.Parser;
 import dev.anabranch.server.leader.workflow.WorkflowMethod;
-import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
-import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
-import java.util.Set;
 
 /**
  * The order in which calls are refused under load: work that adds load before work that ends it.
@@ -16,13 +10,6 @@ enum CallPriority {
   CLIENT(60),
   TASK_RESULT(100);
 
-  private static final Set<Parser<?>> START_REQUEST_PARSERS =
-      Set.of(
-          StartWorkflowExecutionRequest.parser(),
-          SignalWithStartWorkflowExecutionRequest.parser(),
-          ExecuteMultiOperationRequest.parser(),
-          StartActivityExecutionRequest.parser());
-
   private final int capacityPercent;
 
   CallPriority(int capacityPercent) {
@@ -30,7 +17,7 @@ enum CallPriority {
   }
 
   static CallPriority forMethod(WorkflowMethod<?, ?> method) {
-    if (START_REQUEST_PARSERS.contains(method.requestParser()) && !method.isRepeatOnly()) {
+    if (method.isStart()) {
       return START;
     }
     return method.isTaskResult() ? TASK_RESULT : CLIENT;

@@ -3,7 +3,6 @@ package dev.anabranch.server.api.frontend;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.server.leader.matching.IntervalMean;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.matching.TokenBucket;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
@@ -11,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -22,9 +20,6 @@ import java.util.random.RandomGenerator;
  * backlog. See journal/overload.md. Thread-safe.
  */
 final class OverloadDetector {
-  static final Duration SLOW_RESULT_LATENCY = Duration.ofMillis(50);
-  static final int MIN_RESULT_COUNT = 50;
-
   /**
    * The share of refused starts rises from none to all between these delays. A single threshold
    * makes the backlog oscillate, and workers are idle at its low points.
@@ -39,19 +34,13 @@ final class OverloadDetector {
   /** Signals keep the delay above that at which starts are refused, and must not starve them. */
   static final int SIGNALS_PER_GUARANTEED_START = 10;
 
-  /** A majority, so that a burst or the partitions of one dead node do not stop all new work. */
-  private static final double MAX_SLOW_RESULT_SHARE = 0.5;
-
-  private static final long MAX_SAMPLE_MILLIS = 1_000;
-
   private final NodeClock clock;
 
   private final RandomGenerator random;
   private final ToDoubleFunction<QueueKey> queueWaitMillis;
-  private final ToDoubleFunction<String> namespaceWaitMillis;
+  private final ToDoubleFunction<String> signaledWaitMillis;
   private final DoubleSupplier writePressure;
-  private final IntervalMean slowResultShare;
-  private final IntervalMean resultLatencyMillis;
+  private final ResultDelay resultDelay;
   private final Map<String, NamespaceState> statesByNamespaceId = new ConcurrentHashMap<>();
 
   /**
@@ -62,22 +51,33 @@ final class OverloadDetector {
       NodeClock clock,
       RandomGenerator random,
       ToDoubleFunction<QueueKey> queueWaitMillis,
-      ToDoubleFunction<String> namespaceWaitMillis,
+      ToDoubleFunction<String> signaledWaitMillis,
       DoubleSupplier writePressure) {
     this.clock = clock;
     this.random = random;
     this.queueWaitMillis = queueWaitMillis;
-    this.namespaceWaitMillis = namespaceWaitMillis;
+    this.signaledWaitMillis = signaledWaitMillis;
     this.writePressure = writePressure;
-    this.slowResultShare = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
-    this.resultLatencyMillis = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
+    this.resultDelay = new ResultDelay(clock.getMonotonicNanos());
   }
 
   void recordResultLatency(long latencyNanos) {
-    long nowNanos = clock.getMonotonicNanos();
-    slowResultShare.addSample(latencyNanos > SLOW_RESULT_LATENCY.toNanos() ? 1 : 0, nowNanos);
-    resultLatencyMillis.addSample(
-        Math.min(TimeUnit.NANOSECONDS.toMillis(latencyNanos), MAX_SAMPLE_MILLIS), nowNanos);
+    resultDelay.recordLatency(latencyNanos, clock.getMonotonicNanos());
+  }
+
+  Duration getResultDelay() {
+    return Duration.ofMillis((long) resultDelay.getMillis(clock.getMonotonicNanos()));
+  }
+
+  /** Throws {@code RESOURCE_EXHAUSTED} if a write takes longer than {@code replyTime}. */
+  void checkDeadline(Duration replyTime) {
+    Duration delay = getResultDelay();
+    if (replyTime.compareTo(delay) < 0) {
+      throw Errors.createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+          "This node's writes take %d ms, and the call's deadline leaves %d ms"
+              .formatted(delay.toMillis(), replyTime.toMillis()));
+    }
   }
 
   /** Throws {@code RESOURCE_EXHAUSTED} if a start on {@code queues} is to be refused. */
@@ -85,7 +85,7 @@ final class OverloadDetector {
     checkWritePressure();
     long nowNanos = clock.getMonotonicNanos();
     double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
-    double delayMillis = Math.max(waitMillis, getResultDelayMillis(nowNanos));
+    double delayMillis = Math.max(waitMillis, resultDelay.getMillis(nowNanos));
     if (delayMillis > MIN_REFUSAL_WAIT_MILLIS
         && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)
         && !getState(namespaceId).takeGuaranteedStart(nowNanos)) {
@@ -98,7 +98,7 @@ final class OverloadDetector {
     checkWritePressure();
     long nowNanos = clock.getMonotonicNanos();
     double delayMillis =
-        namespaceWaitMillis.applyAsDouble(namespaceId) + getResultDelayMillis(nowNanos);
+        signaledWaitMillis.applyAsDouble(namespaceId) + resultDelay.getMillis(nowNanos);
     NamespaceState state = getState(namespaceId);
 
     if (!state.signalLimit.tryAdmitCall(delayMillis, nowNanos)) {
@@ -116,11 +116,6 @@ final class OverloadDetector {
           "%d%% of starts, signals and updates are refused while this node's compactions are behind"
               .formatted(Math.round(100 * pressure)));
     }
-  }
-
-  private double getResultDelayMillis(long nowNanos) {
-    double meanMillis = resultLatencyMillis.getMean(nowNanos);
-    return slowResultShare.getMean(nowNanos) > MAX_SLOW_RESULT_SHARE ? meanMillis : 0;
   }
 
   private NamespaceState getState(String namespaceId) {

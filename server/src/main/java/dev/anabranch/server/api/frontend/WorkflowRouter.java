@@ -117,7 +117,7 @@ public final class WorkflowRouter {
                 runtime.getClock(),
                 runtime.getRandom(),
                 matcher::getExpectedWaitMillis,
-                matcher.getBacklogWaits()::getNamespaceWaitMillis,
+                matcher.getBacklogWaits()::getSignaledWaitMillis,
                 writePressure),
             topology::getFullDiskNodes);
   }
@@ -229,18 +229,24 @@ public final class WorkflowRouter {
       boolean canClaimPolls) {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     ByteString requestBytes = context.serializeRequest(request);
-    Runnable endCall =
-        admission.admitCall(
-            namespace, key, method, requestBytes.size(), expectedQueues, context.isServerCall());
+    int byteCount = requestBytes.size();
+    Runnable endCall;
+    try {
+      admission.checkDeadline(method, context.getReplyTime());
+      endCall =
+          admission.admitCall(
+              namespace, key, method, byteCount, expectedQueues, context.isServerCall());
+    } catch (ApiException refusal) {
+      return admission.withholdRefusal(
+          refusal, byteCount, context, runtime.getDataLoops().getFirst());
+    }
     if (method.isLongPoll()) {
       context.markLongPoll();
     }
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
     Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
     boolean claimsPolls =
-        canClaimPolls
-            && matcher.canClaimPolls(key)
-            && requestBytes.size() <= MAX_CLAIMING_REQUEST_BYTES;
+        canClaimPolls && matcher.canClaimPolls(key) && byteCount <= MAX_CLAIMING_REQUEST_BYTES;
     Futures.logUnexpectedFailure(call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
     return call.result.thenApply(WorkflowReply::getResponse);
   }

@@ -69,18 +69,29 @@ public final class BacklogWaits {
     getMean(scope, queue.namespaceId(), hint.getNormalQueue(), classifyTask(queue, hint))
         .addSample(waitMillis, clock.getMonotonicNanos());
     if (scope == Scope.PARTITIONS) {
-      getNamespaceMean(queue.namespaceId()).addSample(waitMillis, clock.getMonotonicNanos());
+      getQueueMean(queue.namespaceId(), hint.getNormalQueue())
+          .addSample(waitMillis, clock.getMonotonicNanos());
     }
   }
 
   /** Records a task that started in the transition that scheduled it. */
-  public void recordImmediateStart(String namespaceId) {
-    getNamespaceMean(namespaceId).addSample(0, clock.getMonotonicNanos());
+  public void recordImmediateStart(String namespaceId, String queueName) {
+    getQueueMean(namespaceId, queueName).addSample(0, clock.getMonotonicNanos());
   }
 
-  /** Returns the mean wait of all tasks of a namespace, in which a small queue weighs little. */
-  public double getNamespaceWaitMillis(String namespaceId) {
-    return getNamespaceMean(namespaceId).getMean(clock.getMonotonicNanos());
+  /** Records a signal or an update to a workflow of the task queue {@code queueName}. */
+  public void recordSignal(String namespaceId, String queueName) {
+    long nowNanos = clock.getMonotonicNanos();
+    double waitMillis = getQueueMean(namespaceId, queueName).getMean(nowNanos);
+    getSignalMean(namespaceId).addSample(Math.round(waitMillis), nowNanos);
+  }
+
+  /**
+   * Returns the mean wait of the tasks on the queues that a namespace's signals and updates go to.
+   * Each queue has the weight of its signals, so the backlog of one without signals does not count.
+   */
+  public double getSignaledWaitMillis(String namespaceId) {
+    return getSignalMean(namespaceId).getMean(clock.getMonotonicNanos());
   }
 
   /** Returns the highest mean wait among the kinds of task that have the name of {@code queue}. */
@@ -114,7 +125,11 @@ public final class BacklogWaits {
         : TaskClass.STICKY_WORKFLOW_TASK;
   }
 
-  private IntervalMean getNamespaceMean(String namespaceId) {
+  private IntervalMean getQueueMean(String namespaceId, String queueName) {
+    return means.get(Math.floorMod(31 * namespaceId.hashCode() + queueName.hashCode(), MEAN_COUNT));
+  }
+
+  private IntervalMean getSignalMean(String namespaceId) {
     return means.get(Math.floorMod(namespaceId.hashCode(), MEAN_COUNT));
   }
 

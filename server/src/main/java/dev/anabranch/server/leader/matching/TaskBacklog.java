@@ -201,7 +201,7 @@ public final class TaskBacklog implements StateListener {
   }
 
   // Rows must not depend on the site's current version, which changes without a state change.
-  private static List<DispatchableTask> listTasks(WorkflowState state) {
+  static List<DispatchableTask> listTasks(WorkflowState state) {
     return DispatchableTasks.getTasks(state, state.getTipId().getFailoverVersion());
   }
 

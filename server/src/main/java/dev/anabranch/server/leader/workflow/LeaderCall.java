@@ -43,6 +43,7 @@ public final class LeaderCall {
   private final WorkflowCall call;
   private final WorkflowKey key;
   private final WorkflowRequest request;
+  private final IntakeCheck intakeCheck;
   private final List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
   private final OptionalLong initialVersion;
   private @Nullable ConfirmationWait confirmationWait;
@@ -51,7 +52,13 @@ public final class LeaderCall {
   private @Nullable ActivityType resultType;
   private @Nullable WriteAttempt writeAttempt;
 
-  LeaderCall(WorkflowLeader leader, WorkflowCall call, RequestPolicy policy, NodeClock clock) {
+  LeaderCall(
+      WorkflowLeader leader,
+      WorkflowMethod<?, ?> method,
+      WorkflowCall call,
+      RequestPolicy policy,
+      NodeClock clock) {
+    this.intakeCheck = new IntakeCheck(leader, method, call, clock);
     this.leader = leader;
     this.call = call;
     this.key = new WorkflowKey(call.getNamespaceId(), call.getWorkflowId());
@@ -103,8 +110,10 @@ public final class LeaderCall {
     Function<WorkflowTransaction, R> limitedHandler =
         update -> {
           requireExpectedChain(update.getDecision());
+          intakeCheck.checkBeforeHandler(update.getDecision());
           R result = handler.apply(update);
           StateSizeLimit.checkGrowth(update.getDecision());
+          intakeCheck.checkAfterHandler(update.getDecision());
           return result;
         };
     return request.updateWorkflow(

@@ -41,6 +41,9 @@ final class MatchingHandlers {
     if (!hint.getQueryId().isEmpty()) {
       return leader.queries().startQueryTask(key, hint.getQueryId(), poller);
     }
+    if (leader.taskStarter().getLagLimiter().holdsTasks(key.namespaceId())) {
+      return completedFuture(StartedTasks.NONE);
+    }
     leader.matcher().getBacklogWaits().recordWait(request);
     Partition partition = leader.partition();
     Function<WorkflowTransaction, CompletableFuture<StartedTask>> start =

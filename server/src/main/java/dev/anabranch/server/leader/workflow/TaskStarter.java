@@ -57,6 +57,7 @@ final class TaskStarter {
   private final QueryRegistry queries;
   private final WorkerCachePolicy cachePolicy;
   private final MultiSiteDispatcher multiSiteDispatcher;
+  private final LagLimiter lagLimiter;
   private final DispatchBarrier barrier;
   private final ClaimSettlement claims;
   private final AncestorGate ancestorGate;
@@ -68,6 +69,7 @@ final class TaskStarter {
       AttemptSlots slots,
       QueryRegistry queries,
       WorkerCachePolicy cachePolicy,
+      LagLimiter lagLimiter,
       DispatchBarrier barrier,
       AncestorGate ancestorGate,
       MultiSiteDispatcher multiSiteDispatcher) {
@@ -76,10 +78,15 @@ final class TaskStarter {
     this.slots = slots;
     this.queries = queries;
     this.cachePolicy = cachePolicy;
+    this.lagLimiter = lagLimiter;
     this.barrier = barrier;
     this.claims = new ClaimSettlement(partition, matcher.getOpenClaims());
     this.ancestorGate = ancestorGate;
     this.multiSiteDispatcher = multiSiteDispatcher;
+  }
+
+  LagLimiter getLagLimiter() {
+    return lagLimiter;
   }
 
   AncestorGate getAncestorGate() {
@@ -107,7 +114,8 @@ final class TaskStarter {
     WorkflowKey key = update.getKey();
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
-      if (multiSiteDispatcher.mustWait(update, task)
+      if (lagLimiter.holdsTasks(key.namespaceId())
+          || multiSiteDispatcher.mustWait(update, task)
           || ancestorGate.requiresPermit(update.getDecision())
           || DispatchBarrier.findAwaitedId(update, task) != null) {
         continue;
@@ -118,7 +126,7 @@ final class TaskStarter {
         exhaustedQueue = queue;
         continue;
       }
-      matcher.getBacklogWaits().recordImmediateStart(key.namespaceId());
+      matcher.getBacklogWaits().recordImmediateStart(key.namespaceId(), task.taskQueue());
       Futures.handleOutcome(
           startTask(update, task, claim.getPoller(), /* permitId= */ 0),
           (startedTask, failure) -> {
@@ -153,14 +161,17 @@ final class TaskStarter {
     // These tasks travel in the call's reply, which must not wait for a second site.
     tasks.removeIf(
         task ->
-            MultiSiteDispatcher.isMultiSite(update, task)
+            lagLimiter.holdsTasks(update.getKey().namespaceId())
+                || MultiSiteDispatcher.isMultiSite(update, task)
                 || ancestorGate.requiresPermit(update.getDecision())
                 || DispatchBarrier.findAwaitedId(update, task) != null);
     for (Poller poller : pollers) {
       QueueKey queue = QueueKey.fromProto(poller.getQueue());
       int index = Runs.findIndex(tasks, task -> selectQueue(update, task).equals(queue));
       if (index >= 0 && !matcher.hasLimit(queue)) {
-        matcher.getBacklogWaits().recordImmediateStart(queue.namespaceId());
+        matcher
+            .getBacklogWaits()
+            .recordImmediateStart(queue.namespaceId(), tasks.get(index).taskQueue());
         startedTasks.add(startTask(update, tasks.remove(index), poller, /* permitId= */ 0));
       }
     }

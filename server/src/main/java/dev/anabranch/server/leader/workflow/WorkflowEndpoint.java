@@ -136,7 +136,7 @@ public final class WorkflowEndpoint {
       // A job records the reply, and never repeats the call.
       policy = policy.withDurability(RequestDurability.CONFIRMED);
     }
-    LeaderCall call = new LeaderCall(leader, envelope, policy, clock);
+    LeaderCall call = new LeaderCall(leader, method, envelope, policy, clock);
     Supplier<CompletableFuture<R>> operation =
         () ->
             envelope.getRequiresWritable()
@@ -165,6 +165,9 @@ public final class WorkflowEndpoint {
                           ? LagWindowErrors.explainReadFailure(call, failure)
                           : CompletableFuture.failedFuture(failure))
               .thenCompose(result -> branchVerifier.verifyResponse(call, result));
+    }
+    if (method.awaitsUpdate()) {
+      leader.awaitedTasks().addWait(call.getKey(), response);
     }
     return response.thenCompose(call::buildReply).exceptionallyCompose(call::handleFailure);
   }

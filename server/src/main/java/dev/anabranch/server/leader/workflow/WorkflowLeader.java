@@ -3,6 +3,7 @@ package dev.anabranch.server.leader.workflow;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.leader.matching.AttemptSlots;
+import dev.anabranch.server.leader.matching.AwaitedTasks;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.TaskBacklog;
 import dev.anabranch.server.leader.orphan.AncestorClient;
@@ -15,6 +16,7 @@ record WorkflowLeader(
     Partition partition,
     Matcher matcher,
     TaskBacklog backlog,
+    AwaitedTasks awaitedTasks,
     AttemptSlots slots,
     MultiSiteDispatcher multiSiteDispatcher,
     TaskStarter taskStarter,
@@ -49,16 +51,27 @@ record WorkflowLeader(
             slots,
             queries,
             cachePolicy,
+            new LagLimiter(partition, backlog),
             new DispatchBarrier(partition, backlog),
             new AncestorGate(partition, backlog, ancestors),
             dispatcher);
     partition.addStateListener(backlog);
     partition.addStateListener(slots);
+    AwaitedTasks awaitedTasks = new AwaitedTasks(matcher, partition, directory);
+    partition.addStateListener(awaitedTasks);
     partition.setDeadlineHandler(taskStarter.getClaims()::fireDeadlines);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
     RefusalTable refusals = new RefusalTable(partition.getSession());
     return new WorkflowLeader(
-        partition, matcher, backlog, slots, dispatcher, taskStarter, queries, refusals);
+        partition,
+        matcher,
+        backlog,
+        awaitedTasks,
+        slots,
+        dispatcher,
+        taskStarter,
+        queries,
+        refusals);
   }
 
   @Override

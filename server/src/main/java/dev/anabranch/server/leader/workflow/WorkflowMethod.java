@@ -14,7 +14,15 @@ import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.server.leader.request.RequestPolicy;
 import io.grpc.MethodDescriptor;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -33,6 +41,22 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
     Function<Q, RequestPolicy> policySelector) {
 
   private static final String REPEAT_SUFFIX = ".repeat";
+  private static final Set<Parser<?>> START_PARSERS =
+      Set.of(
+          StartWorkflowExecutionRequest.parser(),
+          SignalWithStartWorkflowExecutionRequest.parser(),
+          ExecuteMultiOperationRequest.parser(),
+          StartActivityExecutionRequest.parser());
+  private static final Set<Parser<?>> WAKING_PARSERS =
+      Set.of(
+          SignalWorkflowExecutionRequest.parser(),
+          UpdateWorkflowExecutionRequest.parser(),
+          ExecuteMultiOperationRequest.parser());
+  private static final Set<Parser<?>> UPDATE_PARSERS =
+      Set.of(
+          UpdateWorkflowExecutionRequest.parser(),
+          PollWorkflowExecutionUpdateRequest.parser(),
+          ExecuteMultiOperationRequest.parser());
 
   /** A client's write is a control operation, unless {@link #withPolicy} says otherwise. */
   public WorkflowMethod(
@@ -95,6 +119,20 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
 
   public boolean isRepeatOnly() {
     return peerMethod.name().endsWith(REPEAT_SUFFIX);
+  }
+
+  /** Returns whether the call can add a workflow or an activity. */
+  public boolean isStart() {
+    return START_PARSERS.contains(requestParser) && !isRepeatOnly();
+  }
+
+  /** Returns whether the call adds a step to a workflow. One that ends the workflow does not. */
+  public boolean wakesWorkflow() {
+    return WAKING_PARSERS.contains(requestParser) && !isRepeatOnly();
+  }
+
+  boolean awaitsUpdate() {
+    return UPDATE_PARSERS.contains(requestParser);
   }
 
   public boolean isLongPoll() {

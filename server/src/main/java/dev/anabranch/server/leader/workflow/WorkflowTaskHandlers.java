@@ -124,9 +124,10 @@ final class WorkflowTaskHandlers {
         RespondWorkflowTaskCompletedResponse.newBuilder()
             .setResetHistoryEventId(completion.resetHistoryEventId());
     String versionId = VersionIds.fromOptions(request.getDeploymentOptions());
-    boolean requiresPermit =
-        call.getTaskStarter().getAncestorGate().requiresPermit(update.getDecision());
-    if (!requiresPermit
+    boolean mustUseBacklog =
+        call.getTaskStarter().getAncestorGate().requiresPermit(update.getDecision())
+            || call.getTaskStarter().getLagLimiter().holdsTasks(call.getKey().namespaceId());
+    if (!mustUseBacklog
         && !call.isRelayed()
         && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
       update.salvageSteps();
@@ -143,7 +144,7 @@ final class WorkflowTaskHandlers {
     if (!keepsRun
         || !isSameRun
         // A forced task continues a local activity, which a refusal would repeat.
-        || (requiresPermit && !request.getForceCreateNewWorkflowTask())
+        || (mustUseBacklog && !request.getForceCreateNewWorkflowTask())
         || !request.getReturnNewWorkflowTask()
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());

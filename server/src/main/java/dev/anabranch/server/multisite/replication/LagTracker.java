@@ -7,19 +7,28 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures what one peer lacks of one log, for reports only. It stores the peer's progress, so that
- * a later leader reports the same lag although it cannot reach the peer.
+ * Measures what one peer lacks of one log. It stores the peer's progress, so that a later leader
+ * reports the same lag although it cannot reach the peer.
  */
 final class LagTracker {
+  /** A shorter lag says nothing about the capacity of the link. */
+  private static final long MIN_BACKLOG_MILLIS = 500;
+
+  private static final double RATE_TIME_CONSTANT_MILLIS = 3_000;
+  private static final double MIN_BYTES_PER_MILLISECOND = 1;
+
   private final ReplicationSession session;
   private final OriginLog log;
   private final CommitTimes commitTimes;
   private PeerProgress storedProgress;
   private Watermark position;
+  private double bytesPerMillisecond;
+  private long rateNanos;
 
   LagTracker(ReplicationSession session, OriginLog log, String site) {
     this.session = session;
     this.log = log;
+    this.rateNanos = session.getMonotonicNanos();
     this.commitTimes = new CommitTimes(log.getCommitted().getSequence());
     this.storedProgress =
         log.getDescriptor().getPeerProgressList().stream()
@@ -35,6 +44,11 @@ final class LagTracker {
   }
 
   void setPosition(Watermark newPosition) {
+    bytesPerMillisecond =
+        getDecayedRate()
+            + Math.max(0, newPosition.getByteCount() - position.getByteCount())
+                / RATE_TIME_CONSTANT_MILLIS;
+    rateNanos = session.getMonotonicNanos();
     position = newPosition;
     commitTimes.discardThrough(position.getSequence());
   }
@@ -67,6 +81,25 @@ final class LagTracker {
             position.getCompleteThroughMillis(),
             log.getDescriptor().getActivation().getActivationTimeMillis());
     return Math.max(0, session.getWallClockMillis() - sinceMillis);
+  }
+
+  /**
+   * Returns the lag that the next entry will have, or the present lag if that is longer. The
+   * present one alone shows too late that the writes exceed the link.
+   */
+  long estimateNextLagMillis() {
+    long lagMillis = getLagMillis();
+    if (lagMillis < MIN_BACKLOG_MILLIS) {
+      return lagMillis;
+    }
+    long backlogBytes = log.getCommitted().getByteCount() - position.getByteCount();
+    return Math.max(
+        lagMillis, (long) (backlogBytes / Math.max(MIN_BYTES_PER_MILLISECOND, getDecayedRate())));
+  }
+
+  private double getDecayedRate() {
+    double elapsedMillis = (session.getMonotonicNanos() - rateNanos) / 1e6;
+    return bytesPerMillisecond * StrictMath.exp(-elapsedMillis / RATE_TIME_CONSTANT_MILLIS);
   }
 
   /** Stages the peer's progress if it has changed. */

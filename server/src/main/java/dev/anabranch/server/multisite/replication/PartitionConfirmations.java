@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.replication;
 
+import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.protocol.ApiException;
@@ -8,11 +9,15 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.server.partition.Confirmations;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Derives confirmations from the namespace's sites and from what its peers have reported. */
 final class PartitionConfirmations implements Confirmations {
+  private static final long MAX_LAG_MILLIS = Integer.MAX_VALUE;
+
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final PeerSites peers;
@@ -62,6 +67,34 @@ final class PartitionConfirmations implements Confirmations {
         && NamespaceSites.hasStandby(namespace)
         && SiteQuorums.isConfirmationQuorum(
             namespace, NamespaceSites.listAttachedSites(namespace)::contains);
+  }
+
+  @Override
+  public double getShareOfMaxLag(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    if (namespace == null || !namespace.getSettings().hasMaxReplicationLag()) {
+      return 0;
+    }
+    OriginLog log = logs.findLatestLog(namespaceId);
+    if (log == null
+        || !hasConfirmationQuorum(namespaceId)
+        || tracker.computeConfirmedSequence(namespaceId, log.getVersion())
+            >= log.getCommitted().getSequence()) {
+      return 0;
+    }
+    // The quorum's rule for sequences also selects among lags, once a shorter one ranks higher.
+    Map<String, Long> ranksBySite = new HashMap<>(Map.of(session.getLocalSite(), MAX_LAG_MILLIS));
+    for (PeerSite peer : peers.listPeers(namespaceId)) {
+      LogShipper shipper = peer.getShipper(log);
+      if (peer.getAcceptedSequence(log) >= shipper.getAcknowledged().getSequence()) {
+        ranksBySite.put(
+            peer.getSite(), MAX_LAG_MILLIS - shipper.getLagTracker().estimateNextLagMillis());
+      }
+    }
+    long rank =
+        SiteQuorums.getConfirmedSequence(namespace, site -> ranksBySite.getOrDefault(site, 0L));
+    return (double) (MAX_LAG_MILLIS - rank)
+        / Durations.toMillis(namespace.getSettings().getMaxReplicationLag());
   }
 
   @Override

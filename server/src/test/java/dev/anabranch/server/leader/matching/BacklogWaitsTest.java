@@ -47,14 +47,15 @@ class BacklogWaitsTest {
   }
 
   @Test
-  void smallBackloggedQueueWeighsLittleInItsNamespace() {
+  void signalsFollowTheWaitOfAllTasksOfTheirOwnQueue() {
     recordWaits(QUEUE, 10, 1_000, /* isSenderSaturated= */ true);
     for (int index = 0; index < 90; index++) {
-      waits.recordImmediateStart(QUEUE.namespaceId());
+      waits.recordImmediateStart(QUEUE.namespaceId(), QUEUE.name());
     }
     clock.advanceTime(IntervalMean.INTERVAL);
 
-    assertThat(waits.getNamespaceWaitMillis(QUEUE.namespaceId())).isEqualTo(100);
+    assertThat(recordSignals(QUEUE.name())).isEqualTo(100);
+    assertThat(recordSignals("billing")).isZero();
   }
 
   @Test
@@ -70,6 +71,14 @@ class BacklogWaitsTest {
 
     assertThat(finishInterval(QUEUE)).isEqualTo(200);
     assertThat(waits.getWaitMillisForLocalPolls(QUEUE)).isEqualTo(250);
+  }
+
+  private double recordSignals(String queueName) {
+    for (int index = 0; index < 10; index++) {
+      waits.recordSignal(QUEUE.namespaceId(), queueName);
+    }
+    clock.advanceTime(IntervalMean.INTERVAL);
+    return waits.getSignaledWaitMillis(QUEUE.namespaceId());
   }
 
   private void recordWaits(
