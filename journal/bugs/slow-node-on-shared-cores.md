@@ -7,8 +7,9 @@
   on shared cores its peers' work counts as other processes, a third more than for them. The eviction sustained itself.
 - **Fix.** Contention delays a return only after an eviction for the CPU, as the manual says.
 - **Test.** `PeerComparisonTest.idleNodeOnSharedProcessorsReturnsAfterAnEvictionForAnotherResource`.
-- **Remaining.** A node that was evicted for its CPU, and shares full cores with its peers, stays evicted until they are less than 90% busy.
-  `PeerComparisonTest` has an expected failure for that, and one for the slow node that is not evicted.
+- **The same after an eviction for the CPU.** Contention no longer delays a return while the peers are 90% busy and lose a third of their processors too.
+- **A healthy node was evicted for its network** at a round trip of 29 ms against 7, while every node's loops waited 300 ms. Above 90%, the peers' waits now raise the thresholds of the network and the disk.
+- **Remaining.** `PeerComparisonTest` has an expected failure for the slow node that is not evicted.
 
 ## Single steps of a minute or more
 

@@ -1,8 +1,5 @@
 package dev.anabranch.cli.tool;
 
-import dev.anabranch.testkit.check.scenario.ThinLinkScenario;
-import dev.anabranch.testkit.check.scenario.StarvationScenario;
-import dev.anabranch.testkit.check.scenario.BacklogScenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +14,7 @@ import dev.anabranch.server.config.Address;
 import dev.anabranch.testkit.check.CheckReport;
 import dev.anabranch.testkit.check.Checker;
 import dev.anabranch.testkit.check.Scenario;
+import dev.anabranch.testkit.check.scenario.BacklogScenario;
 import dev.anabranch.testkit.check.scenario.FailoverAtPeakScenario;
 import dev.anabranch.testkit.check.scenario.FailoverScenario;
 import dev.anabranch.testkit.check.scenario.MultiSiteScenario;
@@ -29,7 +27,9 @@ import dev.anabranch.testkit.check.scenario.SalvageScenario;
 import dev.anabranch.testkit.check.scenario.SiteOutage;
 import dev.anabranch.testkit.check.scenario.SlowNodeScenario;
 import dev.anabranch.testkit.check.scenario.SoakScenario;
+import dev.anabranch.testkit.check.scenario.StarvationScenario;
 import dev.anabranch.testkit.check.scenario.StrandedStormScenario;
+import dev.anabranch.testkit.check.scenario.ThinLinkScenario;
 import dev.anabranch.testkit.check.scenario.UpgradeScenario;
 import dev.anabranch.testkit.check.scenario.VersioningScenario;
 import dev.anabranch.testkit.check.workload.Deployment;
@@ -149,7 +149,8 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--scale",
       paramLabel = "FACTOR",
-      description = "stranded-storm: 1 strands 1.2 million events. backlog: 1 queues 150,000 activities. Default: ${DEFAULT-VALUE}.")
+      description =
+          "stranded-storm: 1 strands 1.2 million events. backlog: 1 queues 150,000 activities. Default: ${DEFAULT-VALUE}.")
   private double scale = 0.02;
 
   @Option(
@@ -200,7 +201,8 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "failover-at-peak, slow-node, starvation, thin-link: steps per second. Default: ${DEFAULT-VALUE}.")
+      description =
+          "failover-at-peak, slow-node, starvation, thin-link: steps per second. Default: ${DEFAULT-VALUE}.")
   private int stepsPerSecond = 500;
 
   @Option(
@@ -241,7 +243,9 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
- || scenario == ScenarioName.BACKLOG || scenario == ScenarioName.STARVATION || scenario == ScenarioName.THIN_LINK
+            || scenario == ScenarioName.BACKLOG
+            || scenario == ScenarioName.STARVATION
+            || scenario == ScenarioName.THIN_LINK
             || scenario == ScenarioName.FAILOVER_AT_PEAK
             || scenario == ScenarioName.SLOW_NODE
             || scenario == ScenarioName.UPGRADE
@@ -300,9 +304,12 @@ public final class CheckCommand implements Callable<Integer> {
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
       case RESIZE -> checkLocally(checker, new ResizeScenario());
       case UPGRADE -> checkLocally(checker, new UpgradeScenario(requireNonNull(previousRelease)));
-      case BACKLOG -> checkLocally(checker, new BacklogScenario((int) Math.ceil(150_000 * scale), pollerCount));
-      case STARVATION -> checkLocally(checker, new StarvationScenario(duration, stepsPerSecond, pollerCount));
-      case THIN_LINK -> checkLocally(checker, new ThinLinkScenario(duration, stepsPerSecond, pollerCount));
+      case BACKLOG ->
+          checkLocally(checker, new BacklogScenario((int) Math.ceil(150_000 * scale), pollerCount));
+      case STARVATION ->
+          checkLocally(checker, new StarvationScenario(duration, stepsPerSecond, pollerCount));
+      case THIN_LINK ->
+          checkLocally(checker, new ThinLinkScenario(duration, stepsPerSecond, pollerCount));
       case SOAK -> checkLocally(checker, new SoakScenario(duration));
       case OVERLOAD -> {
         OverloadScenario overload = new OverloadScenario(duration, pollerCount);

@@ -63,10 +63,18 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
           ? SlowResource.SLOW_RESOURCE_CPU
           : SlowResource.SLOW_RESOURCE_NONE;
     }
-    if (isHigh(NodePerformance::getRoundTripMicros, EVICTION)) {
+    // Where every node waits for processors, so do the threads that answer pings and sync the log.
+    double starvationMicros =
+        utilization < FULL_UTILIZATION
+            ? 0
+            : getPeerMedian(NodePerformance::getSchedulingDelayMicros)
+                + getPeerMedian(NodePerformance::getQueueDelayMicros);
+    var threshold =
+        new Threshold(EVICTION.ratio(), EVICTION.excessMicros() + (long) starvationMicros);
+    if (isHigh(NodePerformance::getRoundTripMicros, threshold)) {
       return SlowResource.SLOW_RESOURCE_NETWORK;
     }
-    if (isHigh(NodePerformance::getSyncMicros, EVICTION)) {
+    if (isHigh(NodePerformance::getSyncMicros, threshold)) {
       return SlowResource.SLOW_RESOURCE_DISK;
     }
     boolean isHot =
@@ -91,7 +99,7 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
       case SLOW_RESOURCE_NETWORK -> !isHigh(NodePerformance::getRoundTripMicros, RECOVERY);
       case SLOW_RESOURCE_DISK -> !isHigh(NodePerformance::getSyncMicros, RECOVERY);
       default ->
-          !isContended()
+          (!isContended() || arePeersOvercommitted())
               && !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
               && !isHigh(NodePerformance::getRoundTripMicros, RECOVERY)
               && !isHigh(NodePerformance::getSyncMicros, RECOVERY)
@@ -142,6 +150,12 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   private boolean isConnectedToMostPeers(String site) {
     return 2 * peers.stream().filter(peer -> peer.getConnectedSitesList().contains(site)).count()
         > peers.size();
+  }
+
+  /** An idle node that shares the processors of such peers counts their work as contention. */
+  private boolean arePeersOvercommitted() {
+    return getPeerMedian(NodePerformance::getUtilization) >= FULL_UTILIZATION
+        && getPeerMedian(NodePerformance::getForeignUtilization) > MAX_EXCESS_FOREIGN_UTILIZATION;
   }
 
   private boolean isContended() {

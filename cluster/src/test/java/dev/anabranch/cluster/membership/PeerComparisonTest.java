@@ -76,9 +76,6 @@ class PeerComparisonTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An idle node on shared processors counts its peers' work as contention",
-      withExceptions = AssertionError.class)
   void idleNodeOnSharedProcessorsReturnsAfterAnEvictionForItsCpu() {
     NodePerformance peer = NORMAL.toBuilder().setUtilization(1).setForeignUtilization(0.55).build();
     NodePerformance idle = peer.toBuilder().setForeignUtilization(0.92).build();
@@ -97,6 +94,19 @@ class PeerComparisonTest {
 
     assertThat(compareWith(starved, peer).findSlowResource())
         .isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
+  }
+
+  @Test
+  void starvedSiteEvictsOnlyForALatencyBeyondItsQueues() {
+    NodePerformance peer = QUEUED.toBuilder().setUtilization(1).setRoundTripMicros(6_600).build();
+    NodePerformance late =
+        peer.toBuilder().setRoundTripMicros(28_800).setSyncMicros(30_000).build();
+    NodePerformance slow = peer.toBuilder().setRoundTripMicros(300_000).build();
+
+    assertThat(compareWith(late, peer).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(compareWith(slow, peer).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_NETWORK);
   }
 
   @Test

@@ -23,7 +23,10 @@ final class AwaitedUpdateTest extends MemoryFixture {
 
   @Test
   void taskOfAnAwaitedUpdateOvertakesAnOverdueQueueOnce() {
-    var update = sendCall(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), requests.createUpdate("waiting-199", "amend"));
+    var update =
+        sendCall(
+            WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+            requests.createUpdate("waiting-199", "amend"));
     scenario.runFor(Duration.ofMillis(200));
 
     assertThat(update).isNotDone();
@@ -36,6 +39,9 @@ final class AwaitedUpdateTest extends MemoryFixture {
   private String pollWorkflowId() {
     var poll = PollWorkflowTaskQueueRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
     poll.getTaskQueueBuilder().setName("backlogged");
-    return east.getClient().call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll.build()).getWorkflowExecution().getWorkflowId();
+    return east.getClient()
+        .call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll.build())
+        .getWorkflowExecution()
+        .getWorkflowId();
   }
 }

@@ -1,7 +1,5 @@
 package dev.anabranch.systemtest.overload;
 
-import io.temporal.api.common.v1.Payloads;
-import dev.anabranch.protocol.replication.PeerLag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -11,12 +9,14 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.worker.Step;
 import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
 import io.temporal.api.common.v1.Payload;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -74,7 +74,8 @@ final class LagLimitTest extends ThreeSiteFixture {
   void holdsTasksAtTheLimitAndResumesThem() {
     east.startWorker();
     List<NetworkFault> holds = List.of(holdReplication(east, central), holdReplication(east, west));
-    Step[] steps = Collections.nCopies(20, Step.runActivity(Duration.ofMillis(500))).toArray(Step[]::new);
+    Step[] steps =
+        Collections.nCopies(20, Step.runActivity(Duration.ofMillis(500))).toArray(Step[]::new);
     east.getClient().startWorkflow(WORKFLOW_ID, steps);
 
     scenario.runFor(Duration.ofSeconds(20));
@@ -83,7 +84,9 @@ final class LagLimitTest extends ThreeSiteFixture {
     var start = scenario.getRequests().createStart("refused", Payloads.getDefaultInstance());
     ApiException refusal =
         catchApiException(
-            () -> east.getClient().callOnce(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start));
+            () ->
+                east.getClient()
+                    .callOnce(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start));
     assertThat(refusal.getCode()).isEqualTo(Code.RESOURCE_EXHAUSTED);
     assertThat(refusal).hasMessageContaining("max-replication-lag");
 
@@ -102,7 +105,8 @@ final class LagLimitTest extends ThreeSiteFixture {
             AdminServiceGrpc.getUpdateNamespaceMethod(),
             UpdateNamespaceRequest.newBuilder()
                 .setNamespace(Scenario.NAMESPACE)
-                .setSettings(SettingsUpdate.newBuilder().setMaxReplicationLag(Durations.fromMillis(millis)))
+                .setSettings(
+                    SettingsUpdate.newBuilder().setMaxReplicationLag(Durations.fromMillis(millis)))
                 .build());
     scenario.runFor(Duration.ofSeconds(2));
   }
@@ -113,12 +117,28 @@ final class LagLimitTest extends ThreeSiteFixture {
     for (int index = 1; index <= 50 * seconds; index++) {
       byte[] document = new byte[SIGNAL_BYTES];
       random.nextBytes(document);
-      var request = scenario.getRequests().createSignal("load-" + random.nextInt(WORKFLOW_COUNT), "document").toBuilder();
-      request.getInputBuilder().addPayloads(Payload.newBuilder().setData(ByteString.copyFrom(document)));
-      calls.add(east.getClient().getChannel().call(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), request.build(), Duration.ofSeconds(10)));
+      var request =
+          scenario
+              .getRequests()
+              .createSignal("load-" + random.nextInt(WORKFLOW_COUNT), "document")
+              .toBuilder();
+      request
+          .getInputBuilder()
+          .addPayloads(Payload.newBuilder().setData(ByteString.copyFrom(document)));
+      calls.add(
+          east.getClient()
+              .getChannel()
+              .call(
+                  WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+                  request.build(),
+                  Duration.ofSeconds(10)));
       scenario.runFor(Duration.ofMillis(20));
       if (index % 50 == 0) {
-        lagMillis.add(east.getClient().describeNamespace().getLagsList().stream().mapToLong(PeerLag::getAgeMillis).min().orElseThrow());
+        lagMillis.add(
+            east.getClient().describeNamespace().getLagsList().stream()
+                .mapToLong(PeerLag::getAgeMillis)
+                .min()
+                .orElseThrow());
       }
     }
     return calls.stream().filter(call -> call.isDone() && !call.isCompletedExceptionally()).count();

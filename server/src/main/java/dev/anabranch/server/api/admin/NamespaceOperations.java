@@ -128,7 +128,8 @@ final class NamespaceOperations {
           Code.FAILED_PRECONDITION,
           "The setting keep-runs-closed needs format version 4. Upgrade all sites first.");
     }
-    if (settings.hasMaxReplicationLag() && directory.getFormatVersion() < FormatVersions.VERSION_4) {
+    if (settings.hasMaxReplicationLag()
+        && directory.getFormatVersion() < FormatVersions.VERSION_4) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
           "The setting max-replication-lag needs format version 4. Upgrade all sites first.");

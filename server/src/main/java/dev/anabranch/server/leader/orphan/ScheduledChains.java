@@ -48,8 +48,11 @@ final class ScheduledChains {
         .readRun(key, run.getOrigin().getLineage().getOriginRunId())
         .thenCompose(
             first ->
-                partition.readRows(key, rows -> rows.findTransition(first.getFirstTransitionId())))
-        .thenApply(start -> copySearchAttributes(start, run))
+                partition.readRows(
+                    key,
+                    rows ->
+                        copySearchAttributes(
+                            rows.findTransition(first.getFirstTransitionId()), run)))
         .exceptionally(
             failure -> {
               ApiException error = ApiException.fromFailure(failure);

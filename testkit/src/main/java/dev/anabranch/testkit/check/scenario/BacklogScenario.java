@@ -59,16 +59,21 @@ public record BacklogScenario(int activityCount, int pollerCount) implements Sce
   public void injectFaults(LocalCluster cluster, CheckRun run) throws IOException {
     var client = new Client(run, run.waitForActiveSite(), run.getDeployment().namespace());
     int workflowCount = Math.ceilDiv(activityCount, ACTIVITIES_PER_WORKFLOW);
-    Parallel.runForRange(SIGNALED_WORKFLOW_COUNT, CONCURRENCY, index -> client.startWorkflow(SIGNAL_QUEUE, index));
-    Parallel.runForRange(workflowCount, CONCURRENCY, index -> client.startWorkflow(BACKLOG_QUEUE, index));
+    Parallel.runForRange(
+        SIGNALED_WORKFLOW_COUNT, CONCURRENCY, index -> client.startWorkflow(SIGNAL_QUEUE, index));
+    Parallel.runForRange(
+        workflowCount, CONCURRENCY, index -> client.startWorkflow(BACKLOG_QUEUE, index));
     Parallel.runForRange(workflowCount, CONCURRENCY, _ -> client.scheduleActivities());
     client.sendSignalsDuring("during the warm-up", () -> Polling.sleepFor(STEADY_TIME));
     client.sendSignalsDuring("before the workers return", () -> Polling.sleepFor(STEADY_TIME));
     long startNanos = System.nanoTime();
     int taskCount = workflowCount * ACTIVITIES_PER_WORKFLOW;
     long failureCount =
-        client.sendSignalsDuring("beside the backlog", () -> Parallel.runForRange(taskCount, pollerCount, _ -> client.runActivity()));
-    run.addMeasurement("backlog drained at", taskCount * 1e9 / (System.nanoTime() - startNanos), "activities/s");
+        client.sendSignalsDuring(
+            "beside the backlog",
+            () -> Parallel.runForRange(taskCount, pollerCount, _ -> client.runActivity()));
+    run.addMeasurement(
+        "backlog drained at", taskCount * 1e9 / (System.nanoTime() - startNanos), "activities/s");
     if (failureCount > 0) {
       run.addError(failureCount + " signals of another task queue failed beside the backlog");
     }
@@ -76,29 +81,52 @@ public record BacklogScenario(int activityCount, int pollerCount) implements Sce
 
   private record Client(CheckRun run, String site, String namespace) {
     void startWorkflow(TaskQueue queue, int index) {
-      var request = StartWorkflowExecutionRequest.newBuilder().setNamespace(namespace).setWorkflowId(queue.getName() + index)
-              .setRequestId(UUID.randomUUID().toString()).setTaskQueue(queue);
+      var request =
+          StartWorkflowExecutionRequest.newBuilder()
+              .setNamespace(namespace)
+              .setWorkflowId(queue.getName() + index)
+              .setRequestId(UUID.randomUUID().toString())
+              .setTaskQueue(queue);
       request.getWorkflowTypeBuilder().setName("Backlog");
       callWithRetries(service -> service.startWorkflowExecution(request.build()));
     }
 
     void scheduleActivities() {
-      var poll = PollWorkflowTaskQueueRequest.newBuilder().setNamespace(namespace).setTaskQueue(BACKLOG_QUEUE).build();
-      var completion = RespondWorkflowTaskCompletedRequest.newBuilder().setNamespace(namespace)
-              .setTaskToken(callWithRetries(service -> service.pollWorkflowTaskQueue(poll)).getTaskToken());
+      var poll =
+          PollWorkflowTaskQueueRequest.newBuilder()
+              .setNamespace(namespace)
+              .setTaskQueue(BACKLOG_QUEUE)
+              .build();
+      var completion =
+          RespondWorkflowTaskCompletedRequest.newBuilder()
+              .setNamespace(namespace)
+              .setTaskToken(
+                  callWithRetries(service -> service.pollWorkflowTaskQueue(poll)).getTaskToken());
       for (int index = 0; index < ACTIVITIES_PER_WORKFLOW; index++) {
-        completion.addCommandsBuilder().setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
+        completion
+            .addCommandsBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
             .getScheduleActivityTaskCommandAttributesBuilder()
-            .setActivityId("activity-" + index).setTaskQueue(BACKLOG_QUEUE).setStartToCloseTimeout(Durations.fromMinutes(10))
-            .getActivityTypeBuilder().setName("Backlog");
+            .setActivityId("activity-" + index)
+            .setTaskQueue(BACKLOG_QUEUE)
+            .setStartToCloseTimeout(Durations.fromMinutes(10))
+            .getActivityTypeBuilder()
+            .setName("Backlog");
       }
       callWithRetries(service -> service.respondWorkflowTaskCompleted(completion.build()));
     }
 
     void runActivity() {
-      var poll = PollActivityTaskQueueRequest.newBuilder().setNamespace(namespace).setTaskQueue(BACKLOG_QUEUE).build();
-      var completion = RespondActivityTaskCompletedRequest.newBuilder().setNamespace(namespace)
-              .setTaskToken(callWithRetries(service -> service.pollActivityTaskQueue(poll)).getTaskToken());
+      var poll =
+          PollActivityTaskQueueRequest.newBuilder()
+              .setNamespace(namespace)
+              .setTaskQueue(BACKLOG_QUEUE)
+              .build();
+      var completion =
+          RespondActivityTaskCompletedRequest.newBuilder()
+              .setNamespace(namespace)
+              .setTaskToken(
+                  callWithRetries(service -> service.pollActivityTaskQueue(poll)).getTaskToken());
       callWithRetries(service -> service.respondActivityTaskCompleted(completion.build()));
     }
 
@@ -109,21 +137,35 @@ public record BacklogScenario(int activityCount, int pollerCount) implements Sce
       LongAdder failureCount = new LongAdder();
       try (var calls = Executors.newVirtualThreadPerTaskExecutor();
           var scheduler = Executors.newSingleThreadScheduledExecutor()) {
-        PeriodicTasks.scheduleTask(scheduler, SIGNAL_INTERVAL, () -> calls.execute(() -> sendSignal(micros, failureCount)));
+        PeriodicTasks.scheduleTask(
+            scheduler,
+            SIGNAL_INTERVAL,
+            () -> calls.execute(() -> sendSignal(micros, failureCount)));
         action.run();
       }
-      run.addMeasurement("signal p99 " + phase, LatencySummary.summarizeMicros(micros).p99Millis(), "ms");
+      run.addMeasurement(
+          "signal p99 " + phase, LatencySummary.summarizeMicros(micros).p99Millis(), "ms");
       run.addCount("accepted signals " + phase, micros.getTotalCount());
       run.addCount("failed signals " + phase, failureCount.sum());
       return failureCount.sum();
     }
 
     private void sendSignal(Histogram micros, LongAdder failureCount) {
-      var request = SignalWorkflowExecutionRequest.newBuilder().setNamespace(namespace).setSignalName("signal");
-      request.getWorkflowExecutionBuilder().setWorkflowId(SIGNAL_QUEUE.getName() + ThreadLocalRandom.current().nextInt(SIGNALED_WORKFLOW_COUNT));
+      var request =
+          SignalWorkflowExecutionRequest.newBuilder()
+              .setNamespace(namespace)
+              .setSignalName("signal");
+      request
+          .getWorkflowExecutionBuilder()
+          .setWorkflowId(
+              SIGNAL_QUEUE.getName()
+                  + ThreadLocalRandom.current().nextInt(SIGNALED_WORKFLOW_COUNT));
       long startNanos = System.nanoTime();
       try {
-        run.getClients().pickClient(site).getWorkflowService().signalWorkflowExecution(request.build());
+        run.getClients()
+            .pickClient(site)
+            .getWorkflowService()
+            .signalWorkflowExecution(request.build());
         micros.recordValue((System.nanoTime() - startNanos) / 1_000);
       } catch (StatusRuntimeException _) {
         failureCount.increment();

@@ -1,8 +1,8 @@
 package dev.anabranch.testkit.check.scenario;
 
-import dev.anabranch.protocol.node.ListNodesRequest;
-import dev.anabranch.protocol.membership.SlowResource;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.anabranch.protocol.membership.SlowResource;
+import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.testkit.bench.FailoverLoad;
 import dev.anabranch.testkit.check.CheckRun;
 import dev.anabranch.testkit.check.Scenario;
@@ -19,11 +19,13 @@ import java.util.concurrent.Executors;
 
 /**
  * Runs the cold workload with a small workflow cache, while busy threads compete for the cores. The
- * check fails if a node is evicted, or if the full rate is not back 10 s after the threads have ended.
+ * check fails if a node is evicted, or if the full rate is not back 10 s after the threads have
+ * ended.
  *
  * @param duration how long the busy threads run
  */
-public record StarvationScenario(Duration duration, int stepsPerSecond, int pollerCount) implements Scenario {
+public record StarvationScenario(Duration duration, int stepsPerSecond, int pollerCount)
+    implements Scenario {
   private static final int THREADS_PER_CORE = 8;
   private static final int WAKE_INTERVAL_SECONDS = 5;
   private static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -48,7 +50,13 @@ public record StarvationScenario(Duration duration, int stepsPerSecond, int poll
   @Override
   public void injectFaults(LocalCluster cluster, CheckRun run) throws IOException {
     String site = run.waitForActiveSite();
-    try (var load = new FailoverLoad(run.getDeployment().addressesBySite(), site, run.getDeployment().namespace(), WAKE_INTERVAL_SECONDS * stepsPerSecond, pollerCount)) {
+    try (var load =
+        new FailoverLoad(
+            run.getDeployment().addressesBySite(),
+            site,
+            run.getDeployment().namespace(),
+            WAKE_INTERVAL_SECONDS * stepsPerSecond,
+            pollerCount)) {
       load.startSignals(stepsPerSecond);
       var meter = new Meter(run, site, load, new TreeSet<>());
       meter.measureRate("warm-up", WARM_UP_TIME);
@@ -66,9 +74,12 @@ public record StarvationScenario(Duration duration, int stepsPerSecond, int poll
       meter.measureRate("recovery", RECOVERY_TIME);
       double rate = meter.measureRate("after the recovery", OBSERVED_TIME);
       if (rate < MIN_RATE_SHARE * stepsPerSecond) {
-        run.addError("the rate after the recovery is %.0f of %d steps/s".formatted(rate, stepsPerSecond));
+        run.addError(
+            "the rate after the recovery is %.0f of %d steps/s".formatted(rate, stepsPerSecond));
       }
-      meter.evictedNodeNames().forEach(name -> run.addError("the healthy node " + name + " was evicted"));
+      meter
+          .evictedNodeNames()
+          .forEach(name -> run.addError("the healthy node " + name + " was evicted"));
       run.getReports().waitUntilReconciled();
       load.checkResults().forEach(run::addError);
     }
@@ -87,13 +98,19 @@ public record StarvationScenario(Duration duration, int stepsPerSecond, int poll
       long stepCount = 0;
       while (System.nanoTime() - startNanos < phaseDuration.toNanos()) {
         Polling.sleepFor(INTERVAL);
-        run.getClients().callSite(site, client -> client.getNodeService().listNodes(ListNodesRequest.getDefaultInstance()))
-            .getNodesList().stream()
+        run
+            .getClients()
+            .callSite(
+                site,
+                client -> client.getNodeService().listNodes(ListNodesRequest.getDefaultInstance()))
+            .getNodesList()
+            .stream()
             .filter(node -> node.getSlowResource() != SlowResource.SLOW_RESOURCE_NONE)
             .forEach(node -> evictedNodeNames.add(node.getMember().getName()));
         LatencySummary latency = LatencySummary.summarizeMicros(load.takeStepLatencyMicros());
         stepCount += latency.count();
-        run.getLog().printLine("%s: %d steps, %s", phase, latency.count(), latency.formatPercentiles());
+        run.getLog()
+            .printLine("%s: %d steps, %s", phase, latency.count(), latency.formatPercentiles());
       }
       double rate = stepCount * 1e9 / (System.nanoTime() - startNanos);
       run.addMeasurement("throughput, " + phase, rate, "steps/s");

@@ -2,8 +2,8 @@ package dev.anabranch.testkit.check.scenario;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
-import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.testkit.bench.AdjustableLoad;
 import dev.anabranch.testkit.check.CheckRun;
 import dev.anabranch.testkit.check.Scenario;
@@ -17,7 +17,8 @@ import java.time.Duration;
  * Starts workflows at a rate that links of 2 Mbit/s cannot carry, in a namespace with a maximum
  * replication lag of 5 s. The check fails after a failover, or if the lag reaches 7 s.
  */
-public record ThinLinkScenario(Duration duration, int stepsPerSecond, int pollerCount) implements Scenario {
+public record ThinLinkScenario(Duration duration, int stepsPerSecond, int pollerCount)
+    implements Scenario {
   private static final long BITS_PER_SECOND = 2_000_000;
   private static final long MAX_LAG_SETTING_MILLIS = 5_000;
   private static final long FAILING_LAG_MILLIS = 7_000;
@@ -42,7 +43,9 @@ public record ThinLinkScenario(Duration duration, int stepsPerSecond, int poller
     var update =
         UpdateNamespaceRequest.newBuilder()
             .setNamespace(namespace)
-            .setSettings(SettingsUpdate.newBuilder().setMaxReplicationLag(Durations.fromMillis(MAX_LAG_SETTING_MILLIS)))
+            .setSettings(
+                SettingsUpdate.newBuilder()
+                    .setMaxReplicationLag(Durations.fromMillis(MAX_LAG_SETTING_MILLIS)))
             .build();
     run.getClients().callSite(site, client -> client.getAdminService().updateNamespace(update));
     var load = new AdjustableLoad(run.getDeployment().getAddresses(site), namespace, pollerCount);
@@ -63,10 +66,16 @@ public record ThinLinkScenario(Duration duration, int stepsPerSecond, int poller
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < duration.toNanos()) {
       Polling.sleepFor(Duration.ofSeconds(1));
-      long lagMillis = run.getReports().describeNamespace(site).getLagsList().stream().mapToLong(PeerLag::getAgeMillis).min().orElseThrow();
+      long lagMillis =
+          run.getReports().describeNamespace(site).getLagsList().stream()
+              .mapToLong(PeerLag::getAgeMillis)
+              .min()
+              .orElseThrow();
       long newStepCount = load.takeStepLatency().count();
       long refusedCount = load.takeRefusedStartCount();
-      run.getLog().printLine("lag %d ms, %d steps, %d starts refused", lagMillis, newStepCount, refusedCount);
+      run.getLog()
+          .printLine(
+              "lag %d ms, %d steps, %d starts refused", lagMillis, newStepCount, refusedCount);
       run.addCount("refused starts", refusedCount);
       maxLagMillis = Math.max(maxLagMillis, lagMillis);
       stepCount += newStepCount;
@@ -74,7 +83,9 @@ public record ThinLinkScenario(Duration duration, int stepsPerSecond, int poller
     run.addMeasurement("longest lag", (double) maxLagMillis, "ms");
     run.addMeasurement("throughput", stepCount * 1e9 / (System.nanoTime() - startNanos), "steps/s");
     if (maxLagMillis >= FAILING_LAG_MILLIS) {
-      run.addError("the lag reached %d ms, with a limit of %d ms".formatted(maxLagMillis, MAX_LAG_SETTING_MILLIS));
+      run.addError(
+          "the lag reached %d ms, with a limit of %d ms"
+              .formatted(maxLagMillis, MAX_LAG_SETTING_MILLIS));
     }
   }
 }
