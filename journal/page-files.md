@@ -49,6 +49,16 @@ In Java (`DiskBenchmark`), with the checksum, a page takes 13.4, 12.5 and 13.4 Â
 **The device is the limit of a local benchmark.** It has one queue, which serves about 75,000 requests of 4 KiB a second for all processes together, or 26,000 of 64 KiB.
 Nine replicas that each write one page per step fill 60% of it at 5,000 steps/s.
 
+## The rate of a copy
+
+The fixed 64 MiB/s needed three hours for 600 GB, on an idle site too. A source now reports with each chunk whether its commits are slower than before the copy, and the receiver's one rate rises or falls.
+
+| Rejected on paper | Reason |
+| --- | --- |
+| The receiver measures the latency | It leads no partition while it catches up |
+| A limit on the chunks in flight | A silent leader would hold all of them until the timeout. A slow fetch lowers the rate instead |
+| `PacingBudget` | It paces a node's own work, and the receiver must divide one rate among many sources |
+
 ## Wrong guesses
 
 - **A copy must wait for the newest entry of its chunks,** as that of rows does. Seeds 42 and 70 deadlocked: the next leader could commit that entry only with the copying replica. Pages that are ahead of the rows are harmless, so the wait is gone.
@@ -57,4 +67,4 @@ Nine replicas that each write one page per step fill 60% of it at 5,000 steps/s.
 
 ## What remains
 
-- A copy has a fixed rate, and starts again after a restart of its receiver. Comparing checksums would let it omit unchanged pages.
+- A copy starts again after a restart of its receiver. Comparing checksums would let it omit unchanged pages.

@@ -28,7 +28,7 @@ public record ConsensusOptions(
     boolean trustsDisks,
     boolean acceptsDataLoss) {
   public static final ConsensusOptions DEFAULT =
-      new ConsensusOptions(64 << 20, 4L << 30, 64L << 20, false);
+      new ConsensusOptions(64 << 20, 4L << 30, 1L << 30, false);
 
   private static final int MAX_ENTRY_BYTES = 4 << 20;
   private static final int CHECKPOINTS_PER_RETAINED_LOG = 16;

@@ -16,6 +16,7 @@ record HostContext(
     Transport transport,
     StoreFlusher storeFlusher,
     TransferPacer transferPacer,
+    CommitLatencyMonitor commitLatency,
     DiskWitness witness,
     FoundingFilter foundingFilter,
     ConsensusOptions options) {}

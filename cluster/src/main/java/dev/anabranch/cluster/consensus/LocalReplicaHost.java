@@ -87,6 +87,7 @@ public final class LocalReplicaHost implements ReplicaHost {
             transport,
             new StoreFlusher(runtime, store),
             new TransferPacer(runtime.getClock(), options.transferBytesPerSecond()),
+            new CommitLatencyMonitor(runtime.getClock()),
             new DiskWitness(
                 runtime,
                 transport,
@@ -274,7 +275,12 @@ public final class LocalReplicaHost implements ReplicaHost {
   private CompletableFuture<StateChunk> readChunk(ChunkRequest request) {
     return callReplica(
         parseGroup(request.getGroup()),
-        replica -> replica.runQuery(rows -> rows.readChunk(request)));
+        replica ->
+            replica.runQuery(
+                rows ->
+                    rows.readChunk(request).toBuilder()
+                        .setSlowCommits(host.commitLatency().recordChunk())
+                        .build()));
   }
 
   /** Only a leader repairs its pages for a peer, so that two repairs cannot wait for each other. */
@@ -283,7 +289,12 @@ public final class LocalReplicaHost implements ReplicaHost {
         parseGroup(request.getGroup()),
         replica -> {
           Supplier<CompletableFuture<PageChunk>> query =
-              () -> replica.runQuery(rows -> rows.readPageChunk(request));
+              () ->
+                  replica.runQuery(
+                      rows ->
+                          rows.readPageChunk(request).toBuilder()
+                              .setSlowCommits(host.commitLatency().recordChunk())
+                              .build());
           return replica.isLeader()
               ? replica.getPageRepair().runWithRepair(query)
               : query.get().exceptionally(PageRepair::refuseCorruptPages);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class PageTransfer {
   private static final int MAX_FETCH_COUNT = 4;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WRITER_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final HostContext host;
   private final Replica replica;
@@ -24,6 +25,7 @@ final class PageTransfer {
   private long endPageIndex;
   private boolean hasLeaderPageCount;
   private int fetchCount;
+  private boolean hasReservation;
   private boolean isClosed;
 
   PageTransfer(HostContext host, Replica replica, ReplicaRows rows) {
@@ -37,19 +39,7 @@ final class PageTransfer {
   /** Starts further fetches. Returns whether all pages have been copied. */
   boolean advanceTransfer(@Nullable NodeId currentLeader) {
     leader = currentLeader;
-    int pageCount =
-        Math.clamp(
-            host.transferPacer().getChunkBytes() / PageReader.PAGE_BYTES,
-            1,
-            PageFetch.MAX_PAGE_COUNT);
-    for (; fetchCount < MAX_FETCH_COUNT && nextPageIndex < endPageIndex; fetchCount++) {
-      long firstPageIndex = nextPageIndex;
-      nextPageIndex += pageCount;
-      replica
-          .getLoop()
-          .schedule(
-              host.transferPacer().reserveChunk(), () -> fetchPages(firstPageIndex, pageCount));
-    }
+    reserveFetch();
     return fetchCount == 0;
   }
 
@@ -57,13 +47,44 @@ final class PageTransfer {
     isClosed = true;
   }
 
+  /** A group holds one reservation, so that a change of the rate takes effect soon. */
+  private void reserveFetch() {
+    if (isClosed
+        || hasReservation
+        || fetchCount == MAX_FETCH_COUNT
+        || nextPageIndex >= endPageIndex) {
+      return;
+    }
+    TransferPacer.Reservation reservation = host.transferPacer().reserveChunk();
+    long firstPageIndex = nextPageIndex;
+    int pageCount = Math.max(1, reservation.byteCount() / PageReader.PAGE_BYTES);
+    nextPageIndex += pageCount;
+    fetchCount++;
+    hasReservation = true;
+    replica
+        .getLoop()
+        .schedule(
+            reservation.delay(),
+            () -> {
+              hasReservation = false;
+              fetchPages(firstPageIndex, pageCount);
+              reserveFetch();
+            });
+  }
+
   private void fetchPages(long firstPageIndex, int pageCount) {
     if (isClosed || replica.isClosed()) {
       return;
     }
     Runnable retry = () -> fetchPages(firstPageIndex, pageCount);
-    if (leader == null || host.pageStore().isBacklogged()) {
+    long startNanos = host.runtime().getClock().getMonotonicNanos();
+    if (leader == null) {
       replica.getLoop().schedule(ReplicatedLog.TICK_INTERVAL, retry);
+      return;
+    }
+    if (!host.pageStore().acceptsCopiedPages()) {
+      host.transferPacer().recordFetch(startNanos, /* isCongested= */ true);
+      replica.getLoop().schedule(WRITER_POLL_INTERVAL, retry);
       return;
     }
     var fetch = new PageFetch(host, replica, rows, firstPageIndex, pageCount);
@@ -73,6 +94,7 @@ final class PageTransfer {
         (chunk, failure) -> {
           fetch.close();
           if (failure == null) {
+            host.transferPacer().recordFetch(startNanos, chunk.getSlowCommits());
             finishFetch(chunk);
           } else {
             replica.getLoop().schedule(ReplicatedLog.TICK_INTERVAL, retry);

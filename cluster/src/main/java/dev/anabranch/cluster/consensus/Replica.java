@@ -278,6 +278,10 @@ final class Replica {
     return host.options().getMaxEntryBytes();
   }
 
+  HostContext getHost() {
+    return host;
+  }
+
   PageRepair getPageRepair() {
     return pageRepair;
   }

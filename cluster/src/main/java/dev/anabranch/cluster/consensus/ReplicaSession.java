@@ -33,6 +33,8 @@ final class ReplicaSession implements LeaderSession {
 
   private record Waiter(CompletableFuture<Void> future, long index, long round) {}
 
+  private record Proposal(long index, long startNanos) {}
+
   private final Replica replica;
   private final long epoch;
   private final SessionLoop loop;
@@ -40,7 +42,7 @@ final class ReplicaSession implements LeaderSession {
   private final Deque<Runnable> proposalTasks = new ArrayDeque<>();
   private final Deque<StagedWaiter> stagedWaiters = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private final Deque<Long> proposedIndexes = new ArrayDeque<>();
+  private final Deque<Proposal> proposals = new ArrayDeque<>();
   private volatile boolean isOpen = true;
 
   ReplicaSession(Replica replica, long epoch) {
@@ -165,7 +167,7 @@ final class ReplicaSession implements LeaderSession {
 
   /** Returns whether nothing is staged, in flight or awaited. */
   boolean isIdle() {
-    return !hasStagedWork() && proposedIndexes.isEmpty() && waiters.isEmpty();
+    return !hasStagedWork() && proposals.isEmpty() && waiters.isEmpty();
   }
 
   boolean hasStagedWork() {
@@ -180,9 +182,10 @@ final class ReplicaSession implements LeaderSession {
     }
     boolean hasWrites = !stagedWrites.isEmpty();
     if (hasWrites) {
-      proposedIndexes.add(proposeBatch(replicatedLog));
+      long startNanos = replica.getHost().runtime().getClock().getMonotonicNanos();
+      proposals.add(new Proposal(proposeBatch(replicatedLog), startNanos));
     }
-    long index = proposedIndexes.isEmpty() ? 0 : proposedIndexes.getLast();
+    long index = proposals.isEmpty() ? 0 : proposals.getLast().index();
     long round = 0;
     while (!stagedWaiters.isEmpty()) {
       StagedWaiter staged = stagedWaiters.remove();
@@ -191,14 +194,18 @@ final class ReplicaSession implements LeaderSession {
       }
       waiters.add(new Waiter(staged.future(), index, round));
     }
-    if (!waiters.isEmpty() && proposedIndexes.isEmpty()) {
+    if (!waiters.isEmpty() && proposals.isEmpty()) {
       replica.requestCycle();
     }
   }
 
   void completeWaiters(long appliedIndex, long confirmedRound) {
-    while (!proposedIndexes.isEmpty() && proposedIndexes.peek() <= appliedIndex) {
-      proposedIndexes.remove();
+    while (!proposals.isEmpty() && proposals.peek().index() <= appliedIndex) {
+      long startNanos = proposals.remove().startNanos();
+      // The commits of the global group cross sites.
+      if (getGroupId().kind() == GroupKind.PARTITION) {
+        replica.getHost().commitLatency().recordCommit(startNanos);
+      }
     }
     while (!waiters.isEmpty()
         && waiters.peek().index() <= appliedIndex

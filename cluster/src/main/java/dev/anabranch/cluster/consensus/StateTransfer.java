@@ -64,6 +64,8 @@ final class StateTransfer implements ReplicatedState {
   private Step step;
   private long initialAppliedBytes;
   private long copiedBytes;
+  private int reservedBytes = TransferPacer.MIN_CHUNK_BYTES;
+  private long fetchStartNanos;
   private @Nullable InitialState importSource;
   private @Nullable PageTransfer pageTransfer;
 
@@ -155,7 +157,7 @@ final class StateTransfer implements ReplicatedState {
   void advanceTransfer(@Nullable NodeId leader, long commitIndex) {
     AppliedState applied = rows.getApplied();
     if (step == Step.READY && importSource != null) {
-      if (!host.pageStore().isBacklogged()) {
+      if (host.pageStore().acceptsCopiedPages()) {
         importChunk(importSource, applied);
       }
     } else if (step == Step.READY && leader != null && applied.getIndex() >= commitIndex) {
@@ -178,17 +180,19 @@ final class StateTransfer implements ReplicatedState {
     return pageTransfer.advanceTransfer(leader);
   }
 
-  private void fetchChunk(NodeId leader, TransferProgress progress) {
+  private void startFetch() {
     step = Step.FETCHING;
+    fetchStartNanos = host.runtime().getClock().getMonotonicNanos();
+  }
+
+  private void fetchChunk(NodeId leader, TransferProgress progress) {
+    startFetch();
     ChunkRequest.Builder request =
         ChunkRequest.newBuilder()
             .setGroup(replica.getGroupId().getNumber())
             .setStartKey(progress.getNextKey())
             .setMaxBytes(
-                Math.clamp(
-                    getDeficitBytes(),
-                    host.transferPacer().getChunkBytes(),
-                    TransferPacer.MAX_CHUNK_BYTES));
+                Math.clamp(getDeficitBytes(), reservedBytes, TransferPacer.MAX_CHUNK_BYTES));
     CompletableFuture<List<ByteString>> storedKeys =
         getDeficitBytes() >= TransferPacer.MAX_CHUNK_BYTES
             ? replica.runBulkQuery(_ -> rows.listKeys(progress.getNextKey()))
@@ -208,7 +212,7 @@ final class StateTransfer implements ReplicatedState {
   }
 
   private void importChunk(InitialState source, AppliedState applied) {
-    step = Step.FETCHING;
+    startFetch();
     long readAttempt = attempt;
     host.runtime()
         .getBackgroundExecutor()
@@ -233,6 +237,9 @@ final class StateTransfer implements ReplicatedState {
       waitForNextChunk(ReplicatedLog.TICK_INTERVAL);
       return;
     }
+    host.transferPacer()
+        .recordFetch(
+            fetchStartNanos, chunk.getSlowCommits() || host.store().getWritePressure() > 0);
     rows.writeChunk(chunk);
     copiedBytes += chunk.getWrites().size();
     host.runtime()
@@ -255,10 +262,12 @@ final class StateTransfer implements ReplicatedState {
   private void waitForNextChunk(Duration extraDelay) {
     step = Step.WAITING;
     long waitAttempt = attempt;
-    Duration delay =
-        getDeficitBytes() >= TransferPacer.MAX_CHUNK_BYTES
-            ? extraDelay
-            : host.transferPacer().reserveChunk().plus(extraDelay);
+    Duration delay = extraDelay;
+    if (getDeficitBytes() < TransferPacer.MAX_CHUNK_BYTES) {
+      TransferPacer.Reservation reservation = host.transferPacer().reserveChunk();
+      reservedBytes = reservation.byteCount();
+      delay = delay.plus(reservation.delay());
+    }
     replica.getLoop().schedule(delay, () -> runOnLoop(waitAttempt, () -> step = Step.READY));
   }
 

@@ -117,6 +117,11 @@ public final class PageStore implements AutoCloseable {
     return queuedPageCount.get() >= MAX_QUEUED_PAGE_COUNT;
   }
 
+  /** A copy leaves half of the queue to the entries of the node's replicas. */
+  public boolean acceptsCopiedPages() {
+    return queuedPageCount.get() < MAX_QUEUED_PAGE_COUNT / 2;
+  }
+
   /** Writes a batch that is not full, or that had to wait for the log or for a reader. */
   public void handleTick() {
     if (queuedPageCount.get() > 0 || !syncRequests.isEmpty()) {

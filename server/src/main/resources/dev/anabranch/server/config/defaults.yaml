@@ -25,7 +25,7 @@ resources:
   disk-cache-size: 0
   log-segment-size: 64MiB
   retained-log-size: 4GiB
-  transfer-rate: 64MiB
+  transfer-rate: 1GiB
   replication-connections: 4
   standby-warm-up: true
   startup-warm-up: true
