@@ -62,6 +62,7 @@ final class NamespacePrinter {
     }
     printField(output, "Retention", RetentionPrinter.describeRetention(settings));
     if (namespace.getReplicated()) {
+      printField(output, "Preferred sites", String.join(", ", settings.getPreferredSitesList()));
       printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");
       printField(output, "Keep runs closed", settings.getKeepRunsClosed() ? "on" : "off");
       printField(output, "Multi-site", describeDurability(settings));
@@ -124,6 +125,7 @@ final class NamespacePrinter {
   static void printDescription(DescribeNamespaceResponse response, PrintWriter output) {
     NamespaceRecord namespace = response.getNamespace();
     printRecord(namespace, output);
+    printField(output, "Drained sites", String.join(", ", response.getDrainedSitesList()));
     output.println();
     printField(output, "Reported by", response.getSite() + ", " + formatEnum(response.getRole()));
     printField(

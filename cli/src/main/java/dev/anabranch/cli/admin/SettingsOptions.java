@@ -1,5 +1,6 @@
 package dev.anabranch.cli.admin;
 
+import dev.anabranch.protocol.namespace.SiteList;
 import com.google.common.base.Splitter;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.namespace.ActivityTypeList;
@@ -57,6 +58,14 @@ final class SettingsOptions {
       description = "Whether another site takes over when the lease lapses. Initially true.")
   void setAutomaticFailover(Boolean automaticFailover) {
     update.setAutomaticFailover(automaticFailover);
+  }
+
+  @Option(
+      names = "--preferred-sites",
+      paramLabel = "SITE,...",
+      description = "The order in which automatic failovers and drains consider sites. '' removes it.")
+  void setPreferredSites(String sites) {
+    update.setPreferredSites(SiteList.newBuilder().addAllNames(Splitter.on(',').trimResults().omitEmptyStrings().split(sites)));
   }
 
   @Option(

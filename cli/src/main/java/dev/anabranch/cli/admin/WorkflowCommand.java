@@ -19,8 +19,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code workflow} commands. The {@code temporal} CLI does everything else with workflows. */
 @Command(
     name = "workflow",
-    description = "Show a workflow's history tree, and retry steps after a site failure.",
-    subcommands = {WorkflowCommand.BranchesCommand.class, WorkflowCommand.RetryStepsCommand.class})
+    description = "Show a workflow's history tree, pause workflows, and retry steps after a site failure.",
+    subcommands = {WorkflowCommand.BranchesCommand.class, WorkflowCommand.RetryStepsCommand.class, PauseCommand.Pause.class, PauseCommand.Unpause.class})
 public final class WorkflowCommand {
   private WorkflowCommand() {}
 

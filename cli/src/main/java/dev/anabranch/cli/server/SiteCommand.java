@@ -1,5 +1,6 @@
 package dev.anabranch.cli.server;
 
+import dev.anabranch.cli.admin.DrainCommand;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.cli.AddressOptions;
@@ -16,10 +17,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Founds a site. */
+/** The {@code site} commands. */
 @Command(
     name = "site",
-    description = "Found a site.",
+    description = "Found a site, or drain it for maintenance.",
+    subcommands = {DrainCommand.class, DrainCommand.Undrain.class},
     footer = {"", "Examples:", "  anabranch site init east --address east-1:7233"})
 public final class SiteCommand {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);

@@ -1,5 +1,6 @@
 package dev.anabranch.engine.activity;
 
+import dev.anabranch.engine.run.PauseHandler;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
 
@@ -53,7 +54,7 @@ public final class ActivityTaskHandler {
     PendingActivity activity = Activities.findActivity(decision.getRun(), scheduledEventId);
     if (activity == null
         || !Activities.isDispatchable(activity)
-        || Suspensions.isSuspended(decision.getState())
+        || PauseHandler.forbidsDispatch(decision.getState())
         || ActivityTimeouts.getDeadlineMillis(activity) <= decision.getTimeMillis()) {
       return Optional.empty();
     }

@@ -112,6 +112,12 @@ public final class RunApplier {
       }
       case EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED -> applyCancelRequested(run, event);
       case EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED -> applyOptionsUpdated(run, event);
+      case EVENT_TYPE_WORKFLOW_EXECUTION_PAUSED ->
+          run.getPauseBuilder()
+              .setIdentity(event.getWorkflowExecutionPausedEventAttributes().getIdentity())
+              .setReason(event.getWorkflowExecutionPausedEventAttributes().getReason())
+              .setPausedTime(event.getEventTime());
+      case EVENT_TYPE_WORKFLOW_EXECUTION_UNPAUSED -> run.clearPause();
       case EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES -> {
         var upserted =
             event.getUpsertWorkflowSearchAttributesEventAttributes().getSearchAttributes();
@@ -205,6 +211,7 @@ public final class RunApplier {
         .setCloseEvent(event)
         .setReopenable(isReopenable(run, event))
         .clearWorkflowTask()
+        .clearPause()
         .clearFirstTaskTimeMillis()
         .clearBufferedEvents()
         .clearActivities()

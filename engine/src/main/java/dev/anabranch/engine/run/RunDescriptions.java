@@ -1,5 +1,6 @@
 package dev.anabranch.engine.run;
 
+import java.util.stream.Stream;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED;
 import static io.temporal.api.enums.v1.PendingWorkflowTaskState.PENDING_WORKFLOW_TASK_STATE_SCHEDULED;
 import static io.temporal.api.enums.v1.PendingWorkflowTaskState.PENDING_WORKFLOW_TASK_STATE_STARTED;
@@ -82,7 +83,7 @@ public final class RunDescriptions {
             .setType(start.getWorkflowType())
             .setStartTime(Times.toTimestamp(run.getStartTimeMillis()))
             .setExecutionTime(Times.toTimestamp(Runs.getExecutionTimeMillis(run)))
-            .setStatus(run.getStatus())
+            .setStatus(PauseHandler.getVisibleStatus(run))
             .setHistoryLength(run.getNextEventId() - 1)
             .setHistorySizeBytes(run.getHistorySizeBytes())
             .setStateTransitionCount(run.getTransitionCount())
@@ -97,6 +98,10 @@ public final class RunDescriptions {
     Fields.copyIfSet(start.getPriority(), info::setPriority);
     VersioningDescriptions.describeRun(run, info);
     List<String> pauseInfo = listPauseInfo(run);
+    if (run.hasPause()) {
+      pauseInfo =
+          Stream.concat(Stream.of("Workflow:" + workflowId, "Reason:" + run.getPause().getReason()), pauseInfo.stream()).toList();
+    }
     if (!pauseInfo.isEmpty()) {
       DerivedAttributes.putKeywordList(
           info.getSearchAttributesBuilder(), "TemporalPauseInfo", pauseInfo);
@@ -115,7 +120,7 @@ public final class RunDescriptions {
     return info.build();
   }
 
-  /** Returns the elements of {@code TemporalPauseInfo}: one for each type of paused activity. */
+  /** Returns one element of {@code TemporalPauseInfo} for each type of paused activity. */
   public static List<String> listPauseInfo(RunState run) {
     if (Runs.findIndex(run.getActivitiesList(), PendingActivity::hasPause) < 0) {
       return List.of();
@@ -139,6 +144,7 @@ public final class RunDescriptions {
     if (RunTimeouts.getDeadlineMillis(run) != Deadlines.NONE) {
       info.setRunExpirationTime(Times.toTimestamp(RunTimeouts.getDeadlineMillis(run)));
     }
+    Fields.copyIfSet(run.getPause(), info::setPauseInfo);
     if (run.getResetTimeMillis() != 0) {
       info.setLastResetTime(Times.toTimestamp(run.getResetTimeMillis()))
           .setOriginalStartTime(Times.toTimestamp(run.getOriginalStartTimeMillis()));

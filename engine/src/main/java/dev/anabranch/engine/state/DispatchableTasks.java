@@ -1,5 +1,6 @@
 package dev.anabranch.engine.state;
 
+import dev.anabranch.engine.run.PauseHandler;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW;
 
@@ -23,7 +24,7 @@ public final class DispatchableTasks {
    * @param failoverVersion the current version. A sticky queue of an earlier one is not used.
    */
   public static List<DispatchableTask> getTasks(WorkflowState state, long failoverVersion) {
-    if (Suspensions.isSuspended(state)) {
+    if (PauseHandler.forbidsDispatch(state)) {
       return List.of();
     }
     RunState run = state.getRun();

@@ -185,6 +185,11 @@ public final class InputIds {
     return forCall("/start/" + requestId);
   }
 
+  /** The key of a pause, or of an unpause unless {@code isPause}. */
+  public static String forPause(boolean isPause, String requestId) {
+    return forCall((isPause ? "/pause/" : "/unpause/") + requestId);
+  }
+
   /** {@code requestId} is never empty. An application's next call has another one. */
   public static String forUpdateWithStart(String requestId, String updateId) {
     // Doubling a leading slash keeps the key apart from those of the other kinds.

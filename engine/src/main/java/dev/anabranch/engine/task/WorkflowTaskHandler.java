@@ -1,5 +1,6 @@
 package dev.anabranch.engine.task;
 
+import dev.anabranch.engine.run.PauseHandler;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_STARTED;
 import static io.temporal.api.enums.v1.SuggestContinueAsNewReason.SUGGEST_CONTINUE_AS_NEW_REASON_HISTORY_SIZE_TOO_LARGE;
 import static io.temporal.api.enums.v1.SuggestContinueAsNewReason.SUGGEST_CONTINUE_AS_NEW_REASON_TOO_MANY_HISTORY_EVENTS;
@@ -43,7 +44,7 @@ public final class WorkflowTaskHandler {
     RunState run = decision.getRun();
     if (!run.hasWorkflowTask()
         || Runs.hasStartedTask(run)
-        || Suspensions.isSuspended(decision.getState())) {
+        || PauseHandler.forbidsDispatch(decision.getState())) {
       return Optional.empty();
     }
     if (!fromStickyQueue) {

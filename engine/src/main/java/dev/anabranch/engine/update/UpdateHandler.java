@@ -56,6 +56,9 @@ public final class UpdateHandler {
     if (!Runs.isOpen(run)) {
       throw Errors.createRunClosed();
     }
+    if (run.hasPause()) {
+      throw Errors.createFailedPrecondition("Workflow is paused. Cannot update the workflow.");
+    }
     checkCapacity(run);
     SignalHandler.checkNotClosing(run);
     appendAdmission(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.namespace;
 
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.state.Errors;
@@ -39,6 +40,8 @@ public final class NamespaceEditor {
     }
     requireAvailableName(directory, command.getName());
     checkKnownSite(deploymentSites, command.getActiveSite());
+    SiteDrains.requireUndrained(directory, command.getActiveSite());
+    checkPreferredSites(command.getSettings());
     List<String> sites = resolveSites(command.getSitesList());
     if (!sites.contains(command.getActiveSite())
         || directory.getSite(command.getActiveSite()).getRetired()) {
@@ -78,6 +81,7 @@ public final class NamespaceEditor {
       namespace =
           NamespaceSites.requestSites(change, namespace, resolveSites(command.getSitesList()));
     }
+    checkPreferredSites(command.getSettings());
     NamespaceSettings current = namespace.getSettings();
     NamespaceSettings settings = SettingsEditor.applyUpdate(current, command.getSettings());
     RetentionPeriods.requireGracePeriodSupport(
@@ -104,6 +108,10 @@ public final class NamespaceEditor {
             .clearPendingFailover()
             .clearFailovers()
             .clearSettings());
+  }
+
+  private void checkPreferredSites(SettingsUpdate update) {
+    update.getPreferredSites().getNamesList().forEach(site -> checkKnownSite(deploymentSites, site));
   }
 
   private static void requireSecondSiteIfNeeded(NamespaceRecord namespace) {

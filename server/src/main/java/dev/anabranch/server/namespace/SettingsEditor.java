@@ -49,6 +49,9 @@ final class SettingsEditor {
     if (update.hasKeepRunsClosed()) {
       updated.setKeepRunsClosed(update.getKeepRunsClosed());
     }
+    if (update.hasPreferredSites()) {
+      updated.clearPreferredSites().addAllPreferredSites(update.getPreferredSites().getNamesList().stream().distinct().toList());
+    }
     if (update.hasAutomaticFailover()) {
       updated.setAutomaticFailover(update.getAutomaticFailover());
     }

@@ -74,7 +74,9 @@ final class StableHistoryInvariant implements Invariant {
       checkDescription(call, request, description.getWorkflowExecutionInfo());
     } else if (call.request() instanceof QueryWorkflowRequest request
         && call.response() instanceof QueryWorkflowResponse answer) {
-      checkQueryAnswer(call, request, TextPayloads.decodeText(answer.getQueryResult()));
+      if (answer.getQueryRejected().getStatus() != WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED) {
+        checkQueryAnswer(call, request, TextPayloads.decodeText(answer.getQueryResult()));
+      }
     } else if (call.response() instanceof PollWorkflowTaskQueueResponse task) {
       recordTask(call, task);
     } else if (call.response() instanceof RespondWorkflowTaskCompletedResponse completion) {
@@ -161,7 +163,8 @@ final class StableHistoryInvariant implements Invariant {
       return info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
     }
     boolean isRunning =
-        info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+        info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
+|| info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
     return lastEvent.getRunId().equals(runId)
         && lastEvent.getEvent().getEventId() == info.getHistoryLength()
         && lastEvent.closesRun() != isRunning;

@@ -118,6 +118,9 @@ public final class AdminModule {
         AdminServiceGrpc.getDeclareSitesLostMethod(),
         (request, context) -> failoverClient.declareSitesLost(request, context::getReplyTime));
     api.register(
+        AdminServiceGrpc.getDrainSiteMethod(),
+        (request, context) -> failoverClient.drainSite(request, context::getReplyTime));
+    api.register(
         AdminServiceGrpc.getRetireSiteMethod(),
         (request, context) ->
             membership

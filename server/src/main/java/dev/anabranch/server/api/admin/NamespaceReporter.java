@@ -59,6 +59,7 @@ final class NamespaceReporter {
             .setNamespace(namespace)
             .setSite(site)
             .setDeploymentFormatVersion(failoverClient.getFormatVersion())
+            .addAllDrainedSites(failoverClient.listDrainedSites(namespace))
             .setRole(getRole(namespace))
             .setPartitionCount(partitionCount);
     CompletableFuture<Optional<LeaseStatus>> lease =

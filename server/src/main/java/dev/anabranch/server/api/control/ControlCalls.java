@@ -1,5 +1,10 @@
 package dev.anabranch.server.api.control;
 
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
+import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionResponse;
+import dev.anabranch.engine.run.PauseHandler;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionResponse;
 import com.google.protobuf.Message;
 import dev.anabranch.engine.activity.ActivityControlHandler;
 import dev.anabranch.engine.state.Decision;
@@ -19,8 +24,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * Registers reset, versioning overrides, and the calls that pause, unpause, reset and reconfigure
- * activities.
+ * Registers reset, versioning overrides, and the calls that pause and unpause runs, and that pause, unpause, reset and reconfigure activities.
  */
 public final class ControlCalls {
   private final WorkflowApi workflowApi;
@@ -57,6 +61,27 @@ public final class ControlCalls {
         WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
         request -> resolveKey(request.getNamespace(), request.getWorkflowExecution()),
         OverrideHandler::updateOptions);
+    registerCall(
+        WorkflowServiceGrpc.getPauseWorkflowExecutionMethod(),
+        request -> resolveKey(request.getNamespace(), Runs.toExecution(request.getWorkflowId(), request.getRunId())),
+        (call, request) ->
+            call.updateWorkflowOnce(
+                getPauseKey(call, /* isPause= */ true, request.getRequestId()),
+                PauseWorkflowExecutionResponse.parser(),
+                update -> PauseHandler.pauseRun(update.getDecision(), request)));
+    registerCall(
+        WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod(),
+        request -> resolveKey(request.getNamespace(), Runs.toExecution(request.getWorkflowId(), request.getRunId())),
+        (call, request) ->
+            call.updateWorkflowOnce(
+                getPauseKey(call, /* isPause= */ false, request.getRequestId()),
+                UnpauseWorkflowExecutionResponse.parser(),
+                update -> PauseHandler.unpauseRun(update.getDecision(), request)));
+  }
+
+  private static String getPauseKey(LeaderCall call, boolean isPause, String requestId) {
+    WorkflowLimits.DEFAULTS.checkIdLength("RequestId", requestId);
+    return InputIds.forPause(isPause, requestId.isEmpty() ? call.getCallId() : requestId);
   }
 
   private WorkflowKey resolveKey(String namespace, WorkflowExecution execution) {

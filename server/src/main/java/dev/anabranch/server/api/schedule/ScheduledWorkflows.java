@@ -235,7 +235,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
 
   private CompletableFuture<Optional<ClosedWorkflow>> readOutcome(
       WorkflowExecution firstRun, WorkflowExecutionInfo lastRun) {
-    if (lastRun.getStatus() == WORKFLOW_EXECUTION_STATUS_RUNNING) {
+    if (!lastRun.hasCloseTime()) {
       return completedFuture(Optional.empty());
     }
     return readCloseEvent(lastRun.getExecution())

@@ -1,5 +1,6 @@
 package dev.anabranch.server.api.visibility;
 
+import com.google.common.collect.ImmutableList;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
 import com.google.common.collect.Comparators;
@@ -27,6 +28,9 @@ final class Filters {
 
   static final ImmutableSet<WorkflowExecutionStatus> STATUSES =
       ImmutableSet.copyOf(EnumSet.complementOf(EnumSet.of(WorkflowExecutionStatus.UNRECOGNIZED)));
+
+  private static final ImmutableList<WorkflowExecutionStatus> OPEN_STATUSES =
+      ImmutableList.of(WORKFLOW_EXECUTION_STATUS_RUNNING, WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED);
 
   private Filters() {}
 
@@ -59,6 +63,10 @@ final class Filters {
 
   static Filter matchStatus(WorkflowExecutionStatus status) {
     return matchKeyword(RunField.EXECUTION_STATUS, RunField.formatStatus(status));
+  }
+
+  static Filter matchOpenRuns() {
+    return matchAnyOf(OPEN_STATUSES.stream().map(Filters::matchStatus).toList());
   }
 
   static Filter matchPresence(String attribute) {
@@ -108,7 +116,7 @@ final class Filters {
   /** Returns whether the status alone rules out that an open run matches {@code filter}. */
   static boolean excludesOpenRuns(Filter filter) {
     return dependsOnlyOn(filter, List.of(RunField.EXECUTION_STATUS))
-        && !matchesStatus(filter, WORKFLOW_EXECUTION_STATUS_RUNNING);
+        && OPEN_STATUSES.stream().noneMatch(status -> matchesStatus(filter, status));
   }
 
   /**

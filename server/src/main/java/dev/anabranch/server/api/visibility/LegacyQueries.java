@@ -24,7 +24,7 @@ final class LegacyQueries {
   static VisibilityQuery createOpenQuery(
       String namespaceId, ListOpenWorkflowExecutionsRequest request) {
     List<Filter> filters = listFilters(request.getExecutionFilter(), request.getTypeFilter());
-    filters.add(Filters.matchStatus(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING));
+    filters.add(Filters.matchOpenRuns());
     filters.add(matchTimes(RunField.START_TIME, request.getStartTimeFilter()));
     return new VisibilityQuery(
         namespaceId, "", Filters.matchAllOf(filters), SortOrder.getDefaultInstance(), false);

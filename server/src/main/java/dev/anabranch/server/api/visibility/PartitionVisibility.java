@@ -249,7 +249,7 @@ final class PartitionVisibility implements GroupLeader {
 
   /**
    * The path of every step: an open run's row changes only with its memo, search attributes,
-   * versioning, worker builds, reported problems and paused activities.
+   * versioning, worker builds, reported problems, pause and paused activities.
    */
   private static boolean isUnindexedChange(RunChange run) {
     RunState before = run.before();
@@ -258,6 +258,7 @@ final class PartitionVisibility implements GroupLeader {
         && after != null
         && Runs.isOpen(before)
         && Runs.isOpen(after)
+        && before.getPause().equals(after.getPause())
         && before.getMemo().equals(after.getMemo())
         && before.getVersioning().equals(after.getVersioning())
         && before.getWorkerBuilds().equals(after.getWorkerBuilds())

@@ -1,5 +1,7 @@
 package dev.anabranch.server.leader.matching;
 
+import dev.anabranch.server.namespace.WorkerPresence;
+import com.google.protobuf.BoolValue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -86,6 +88,8 @@ public final class Matcher {
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
     transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
+    transport.register(
+        WorkerPresence.HAS_POLLS, (_, namespaceId) -> completedFuture(BoolValue.of(hasPolls(namespaceId.getValue()))));
     transport.register(MatchingMethods.LIST_QUEUES, (_, request) -> listLocally(request));
     transport.subscribe(MatchingMethods.REPORT_SHUTDOWN, (_, shutdown) -> removeLocally(shutdown));
     transport.subscribe(
@@ -329,6 +333,11 @@ public final class Matcher {
         queue.getRecentPollers().removePoller(shutdown.getIdentity());
       }
     }
+  }
+
+  private boolean hasPolls(String namespaceId) {
+    return queues.entrySet().stream()
+        .anyMatch(entry -> entry.getKey().namespaceId().equals(namespaceId) && entry.getValue().hasPolls());
   }
 
   private void handleFirstPoll(QueueKey key) {

@@ -193,6 +193,10 @@ final class PollQueue {
     return reportedBacklogCount;
   }
 
+  synchronized boolean hasPolls() {
+    return !polls.isEmpty();
+  }
+
   RecentPollers getRecentPollers() {
     return recentPollers;
   }

@@ -143,7 +143,12 @@ public final class LeaderCall {
    */
   public <R extends Message> CompletableFuture<R> updateWorkflowOnce(
       Parser<R> resultParser, Function<WorkflowTransaction, R> handler) {
-    String inputId = InputIds.forCall(getCallId());
+    return updateWorkflowOnce(InputIds.forCall(getCallId()), resultParser, handler);
+  }
+
+  /** Runs {@code handler} once for all calls with the request table's key {@code inputId}. */
+  public <R extends Message> CompletableFuture<R> updateWorkflowOnce(
+      String inputId, Parser<R> resultParser, Function<WorkflowTransaction, R> handler) {
     return updateWorkflow(
         List.of(inputId),
         update -> {

@@ -1,5 +1,7 @@
 package dev.anabranch.server.leader.workflow;
 
+import dev.anabranch.cluster.runtime.MemoryBudget.Reservation;
+import dev.anabranch.engine.run.PauseHandler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
@@ -318,7 +320,7 @@ final class PendingQuery {
     runReservation = partition.chargeQueriedRun(currentRun);
     run = currentRun;
     if (QueryChecks.isRejected(run, request.getQueryRejectCondition())) {
-      QueryRejected rejection = QueryRejected.newBuilder().setStatus(run.getStatus()).build();
+      QueryRejected rejection = QueryRejected.newBuilder().setStatus(PauseHandler.getVisibleStatus(run)).build();
       result.complete(QueryWorkflowResponse.newBuilder().setQueryRejected(rejection).build());
       return;
     }
@@ -344,6 +346,7 @@ final class PendingQuery {
     return phase != Phase.AWAITING_WORKFLOW_TASK
         || !run.getRunId().equals(currentRun.getRunId())
         || !QueryChecks.needsWorkflowTask(currentRun)
+        || currentRun.hasPause()
         || QueryChecks.isTaskFailing(currentRun);
   }
 

@@ -16,6 +16,9 @@ final class QueryChecks {
   private QueryChecks() {}
 
   static boolean isRejected(RunState run, QueryRejectCondition condition) {
+    if (run.hasPause()) {
+      return true;
+    }
     return switch (condition) {
       case QUERY_REJECT_CONDITION_NOT_OPEN -> !Runs.isOpen(run);
       case QUERY_REJECT_CONDITION_NOT_COMPLETED_CLEANLY ->

@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader.workflow;
 
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
 import com.google.protobuf.Message;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.state.ReservedIds;
@@ -27,6 +28,7 @@ final class SystemRunGuard {
           UpdateWorkflowExecutionRequest.class,
           RequestCancelWorkflowExecutionRequest.class,
           ResetWorkflowExecutionRequest.class,
+          PauseWorkflowExecutionRequest.class,
           UpdateWorkflowExecutionOptionsRequest.class);
 
   private SystemRunGuard() {}

@@ -1,5 +1,13 @@
 package dev.anabranch.server.multisite.failover;
 
+import dev.anabranch.protocol.admin.DrainSiteResponse;
+import dev.anabranch.server.namespace.DirectorySnapshot;
+import java.util.List;
+import dev.anabranch.protocol.admin.DrainSiteRequest;
+import dev.anabranch.server.namespace.SiteDrains;
+import dev.anabranch.protocol.namespace.DrainSiteCommand;
+import dev.anabranch.protocol.admin.NamespaceTargets;
+import dev.anabranch.server.namespace.NamespaceEditor;
 import com.google.protobuf.Empty;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
@@ -73,6 +81,40 @@ public final class FailoverClient {
         : new ReplicationProbe(context)
             .applyBarrier(namespace.getActiveSite(), namespace, BARRIER_TIMEOUT)
             .handle((_, _) -> response);
+  }
+
+  /** Sets or clears the drain of a site, and returns the namespaces that have yet to leave it. */
+  public CompletableFuture<DrainSiteResponse> drainSite(DrainSiteRequest request, Supplier<Duration> remainingTime) {
+    String site = request.getSite();
+    NamespaceEditor.checkKnownSite(context.topology().getSites(), site);
+    var command = DrainSiteCommand.newBuilder().setSite(site).setDrained(!request.getUndrain());
+    return context
+        .directoryClient()
+        .executeOrRelayCommand(DirectoryCommand.newBuilder().setDrainSite(command), remainingTime)
+        .thenCompose(
+            directory ->
+                Futures.collectAll(
+                    directory.listLiveNamespaces().stream()
+                        .filter(_ -> command.getDrained())
+                        .filter(namespace -> namespace.getActiveSite().equals(site) || namespace.getPendingFailover().getTargetSite().equals(site))
+                        .map(namespace -> rankTargets(directory, namespace))
+                        .toList()))
+        .thenApply(targets -> DrainSiteResponse.newBuilder().addAllNamespaces(targets).build());
+  }
+
+  /** Returns the sites of {@code namespace} that no failover chooses. */
+  public List<String> listDrainedSites(NamespaceRecord namespace) {
+    DirectorySnapshot directory = context.cache().getSnapshot();
+    return namespace.getSitesList().stream().filter(site -> directory.getSite(site).getDrained()).toList();
+  }
+
+  private CompletableFuture<NamespaceTargets> rankTargets(DirectorySnapshot directory, NamespaceRecord namespace) {
+    List<String> sites = SiteDrains.listTargets(directory, namespace);
+    return new SitePreference(context)
+        .createOrder(namespace.getId(), sites)
+        .thenApply(
+            order ->
+                NamespaceTargets.newBuilder().setNamespace(namespace.getName()).addAllTargetSites(sites.stream().sorted(order).toList()).build());
   }
 
   /** Makes the local site active without a lease, unless a global leader answers within 3 s. */

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.failover;
 
+import dev.anabranch.server.namespace.SiteDrains;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
@@ -357,10 +358,7 @@ final class FailoverCoordinator {
   }
 
   private List<String> listHealthyStandbys(NamespaceRecord namespace) {
-    return namespace.getSitesList().stream()
-        .filter(site -> !NamespaceSites.isJoining(namespace, site))
-        .filter(site -> !site.equals(namespace.getActiveSite()) && monitor.isHealthy(site))
-        .toList();
+    return SiteDrains.listTargets(writer.getStaged(), namespace).stream().filter(monitor::isHealthy).toList();
   }
 
   /** The condition that the lease of {@code site} ended at least {@code delayMillis} ago. */

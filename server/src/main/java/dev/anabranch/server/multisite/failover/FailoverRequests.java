@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.failover;
 
+import dev.anabranch.server.namespace.SiteDrains;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_FORCED;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
@@ -177,6 +178,9 @@ final class FailoverRequests {
           Code.FAILED_PRECONDITION,
           "A failover of namespace %s to site %s is in progress."
               .formatted(namespace.getName(), pending.getTargetSite()));
+    }
+    if (!isActive) {
+      SiteDrains.requireUndrained(writer.getStaged(), targetSite);
     }
     if (!isActive && monitor.hasLapsed(targetSite, Duration.ZERO)) {
       throw new ApiException(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.failover;
 
+import dev.anabranch.server.namespace.SiteDrains;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -185,6 +186,8 @@ final class GlobalMetadataLeader implements GroupLeader {
                       change,
                       command.getChangeWorkerDeployment(),
                       context.runtime().getClock().getWallClockMillis()));
+      case DRAIN_SITE ->
+          stageChange(change -> SiteDrains.applyCommand(change, command.getDrainSite(), context.topology().getSites()));
       case UPDATE_TASK_QUEUE ->
           stageChange(
               change ->

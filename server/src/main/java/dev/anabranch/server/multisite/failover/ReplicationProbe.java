@@ -34,8 +34,12 @@ final class ReplicationProbe {
   private static final Duration COMPARISON_TIMEOUT = Duration.ofMillis(500);
   private static final Duration TARGET_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A site that is at most this far behind the best one catches up within seconds. */
+  private static final long MAX_CURRENT_LAG_ENTRY_COUNT = 10_000;
+
   private final ReplicationControl control;
   private final PartitionRelay relay;
+  private final SitePreference preference;
   private final NodeClock clock;
   private final EventLoop loop;
   private final int partitionCount;
@@ -43,6 +47,7 @@ final class ReplicationProbe {
   ReplicationProbe(FailoverContext context) {
     this.control = new ReplicationControl(context.router());
     this.relay = new PartitionRelay(context);
+    this.preference = new SitePreference(context);
     this.clock = context.runtime().getClock();
     this.loop = context.runtime().getControlLoop();
     this.partitionCount = context.topology().getPartitionCount();
@@ -107,24 +112,29 @@ final class ReplicationProbe {
 
   /**
    * Returns those of {@code sites} at which no partition reports that it awaits a snapshot. Sites
-   * with more partitions that answer and have caught up come first, and then those with more log
-   * entries.
+   * with more partitions that answer and have caught up come first. Among those that are current, {@link SitePreference} decides, and then the number of log entries.
    */
   CompletableFuture<List<String>> rankEligibleSites(String namespaceId, List<String> sites) {
-    Comparator<SiteProgress> order =
-        Comparator.comparingInt(SiteProgress::partitionCount)
-            .thenComparingLong(SiteProgress::entryCount);
     return Futures.collectAll(
             sites.stream()
                 .map(site -> measureProgress(namespaceId, site, COMPARISON_TIMEOUT))
                 .toList())
-        .thenApply(
-            measurements ->
-                measurements.stream()
-                    .filter(progress -> progress.pendingSnapshotCount() == 0)
-                    .sorted(order.reversed())
-                    .map(SiteProgress::site)
-                    .toList());
+        .thenCombine(preference.createOrder(namespaceId, sites), ReplicationProbe::rankSites);
+  }
+
+  private static List<String> rankSites(List<SiteProgress> measurements, Comparator<String> preference) {
+    long maxEntryCount = measurements.stream().mapToLong(SiteProgress::entryCount).max().orElse(0);
+    long minCurrentCount = maxEntryCount - MAX_CURRENT_LAG_ENTRY_COUNT;
+    return measurements.stream()
+        .filter(progress -> progress.pendingSnapshotCount() == 0)
+        .sorted(
+            Comparator.comparingInt(SiteProgress::partitionCount)
+                .thenComparingLong(progress -> Math.min(progress.entryCount(), minCurrentCount))
+                .thenComparing(SiteProgress::site, preference.reversed())
+                .thenComparingLong(SiteProgress::entryCount)
+                .reversed())
+        .map(SiteProgress::site)
+        .toList();
   }
 
   /**
@@ -146,7 +156,8 @@ final class ReplicationProbe {
                                 namespace.getActiveSite(), index, namespaceId, TARGET_CHECK_TIMEOUT)
                             .handle((_, failure) -> failure == null))
                 .toList());
-    return listCompleteSites(namespaceId, sites)
+    return measureCompleteSites(namespaceId, sites)
+        .thenCombine(preference.createOrder(namespaceId, sites), ReplicationProbe::rankSites)
         .thenCombine(
             answers,
             (completeSites, hasAnswered) ->
@@ -159,14 +170,15 @@ final class ReplicationProbe {
 
   /** Returns those of {@code sites} at which every partition answers and has caught up. */
   CompletableFuture<List<String>> listCompleteSites(String namespaceId, List<String> sites) {
+    return measureCompleteSites(namespaceId, sites).thenApply(measurements -> rankSites(measurements, (_, _) -> 0));
+  }
+
+  private CompletableFuture<List<SiteProgress>> measureCompleteSites(String namespaceId, List<String> sites) {
     return Futures.collectAll(sites.stream().map(site -> measureTarget(namespaceId, site)).toList())
         .thenApply(
             measurements ->
                 measurements.stream()
                     .filter(progress -> progress.partitionCount() == partitionCount)
-                    .filter(progress -> progress.pendingSnapshotCount() == 0)
-                    .sorted(Comparator.comparingLong(SiteProgress::entryCount).reversed())
-                    .map(SiteProgress::site)
                     .toList());
   }
 

@@ -232,6 +232,7 @@ final class SiteEditor {
         SiteRecord.newBuilder()
             .setName(command.getSite())
             .setIncarnation(command.getIncarnation())
+            .setDrained(previous.getDrained())
             .addAllNodeNames(command.getNodeNamesList())
             .addAllRefusedIncarnations(previous.getRefusedIncarnationsList());
     if (previous.getIncarnation() == 0) {

@@ -1,0 +1,167 @@
+package dev.anabranch.cli.admin;
+
+import java.util.UUID;
+import java.util.List;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Mixin;
+import java.io.PrintWriter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.cli.AddressOptions;
+import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;
+import io.grpc.StatusRuntimeException;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.ArrayList;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
+import dev.anabranch.cli.TextTable;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import java.time.Duration;
+import dev.anabranch.cli.OutputOptions;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.common.v1.WorkflowExecution;
+import java.util.concurrent.Callable;
+import io.grpc.Status;
+import java.util.stream.Gatherers;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Command;
+/** Pauses or unpauses one workflow, or each open run that matches a query. */
+abstract class PauseCommand implements Callable<Integer> {
+  private static final int PAGE_SIZE = 1_000;
+  private static final int CONCURRENT_CALL_COUNT = 64;
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final String IDENTITY = "anabranch-cli";
+
+  @ArgGroup(multiplicity = "1")
+  private Target target;
+
+  @Option(names = "--reason", paramLabel = "TEXT", description = "Kept in the history.")
+  private String reason = "";
+
+  @Mixin private NamespaceOption namespace;
+  @Mixin private AddressOptions address;
+  @Mixin private OutputOptions output;
+
+  private final boolean isPause;
+
+  static final class Target {
+    @Parameters(paramLabel = "ID", description = "The workflow ID.")
+    private String workflowId = "";
+
+    @Option(names = "--query", paramLabel = "QUERY", description = "A list filter that selects the runs.")
+    private @Nullable String query;
+  }
+
+  record Failure(String workflowId, String runId, String reason) {}
+
+  record Result(int changedCount, List<Failure> failures) {}
+
+  @Command(
+      name = "pause",
+      description = "Pause workflows. They record signals, results and timers, and start no task.",
+      footer = {"", "Example:", "  anabranch workflow pause --query \"WorkflowType = 'Shipment'\" --reason 'bad build'"})
+  static final class Pause extends PauseCommand {
+    Pause() {
+      super(/* isPause= */ true);
+    }
+  }
+
+  @Command(name = "unpause", description = "Let paused workflows continue.")
+  static final class Unpause extends PauseCommand {
+    Unpause() {
+      super(/* isPause= */ false);
+    }
+  }
+
+  private PauseCommand(boolean isPause) {
+    this.isPause = isPause;
+  }
+
+  @Override
+  public Integer call() {
+    Result result = address.callSite(channel -> changeTargets(WorkflowServiceGrpc.newBlockingStub(channel)));
+    output.print(result, writer -> printResult(result, writer));
+    return result.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private Result changeTargets(WorkflowServiceBlockingStub stub) {
+    if (target.query == null) {
+      changeRun(stub, WorkflowExecution.newBuilder().setWorkflowId(target.workflowId).build());
+      return new Result(1, List.of());
+    }
+    if (target.query.isBlank()) {
+      throw new IllegalArgumentException("--query must not be empty");
+    }
+    var request =
+        ListWorkflowExecutionsRequest.newBuilder().setNamespace(namespace.getName()).setQuery(target.query).setPageSize(PAGE_SIZE);
+    WorkflowExecutionStatus sourceStatus =
+        isPause ? WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING : WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
+    int runCount = 0;
+    List<Failure> failures = new ArrayList<>();
+    do {
+      var page = stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listWorkflowExecutions(request.build());
+      List<WorkflowExecution> runs =
+          page.getExecutionsList().stream().filter(run -> run.getStatus() == sourceStatus).map(WorkflowExecutionInfo::getExecution).toList();
+      runs.stream()
+          .gather(Gatherers.mapConcurrent(CONCURRENT_CALL_COUNT, run -> tryChangeRun(stub, run)))
+          .flatMap(Optional::stream)
+          .forEachOrdered(failures::add);
+      runCount += runs.size();
+      request.setNextPageToken(page.getNextPageToken());
+    } while (!request.getNextPageToken().isEmpty());
+    return new Result(runCount - failures.size(), failures);
+  }
+
+  private Optional<Failure> tryChangeRun(WorkflowServiceBlockingStub stub, WorkflowExecution run) {
+    try {
+      changeRun(stub, run);
+      return Optional.empty();
+    } catch (StatusRuntimeException e) {
+      return Optional.of(new Failure(run.getWorkflowId(), run.getRunId(), String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void changeRun(WorkflowServiceBlockingStub stub, WorkflowExecution run) {
+    String requestId = UUID.randomUUID().toString();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        sendRequest(stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT), run, requestId);
+        return;
+      } catch (StatusRuntimeException e) {
+        Status.Code code = e.getStatus().getCode();
+        if (attempt == MAX_ATTEMPT_COUNT || (code != Status.Code.UNAVAILABLE && code != Status.Code.RESOURCE_EXHAUSTED)) {
+          throw e;
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  private void sendRequest(WorkflowServiceBlockingStub stub, WorkflowExecution run, String requestId) {
+    if (isPause) {
+      stub.pauseWorkflowExecution(
+          PauseWorkflowExecutionRequest.newBuilder()
+              .setNamespace(namespace.getName()).setWorkflowId(run.getWorkflowId()).setRunId(run.getRunId())
+              .setIdentity(IDENTITY).setReason(reason).setRequestId(requestId).build());
+    } else {
+      stub.unpauseWorkflowExecution(
+          UnpauseWorkflowExecutionRequest.newBuilder()
+              .setNamespace(namespace.getName()).setWorkflowId(run.getWorkflowId()).setRunId(run.getRunId())
+              .setIdentity(IDENTITY).setReason(reason).setRequestId(requestId).build());
+    }
+  }
+
+  private void printResult(Result result, PrintWriter writer) {
+    writer.printf("%s %d workflows.%n", isPause ? "Paused" : "Unpaused", result.changedCount());
+    if (!result.failures().isEmpty()) {
+      TextTable table = new TextTable("FAILED WORKFLOW", "RUN", "REASON");
+      result.failures().forEach(failure -> table.addRow(failure.workflowId(), failure.runId(), failure.reason()));
+      table.print(writer);
+    }
+  }
+}
