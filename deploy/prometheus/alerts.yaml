@@ -6,18 +6,21 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
+          runbook: docs/node-failures.md#restarts-and-old-disks
           summary: "{{ $labels.instance }} does not answer"
           description: "Restart it. Its replicas are rebuilt elsewhere after membership.dead-node-timeout."
       - alert: AnabranchNodeSlow
         expr: max_over_time(anabranch_membership_slow[5m]) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/slow-nodes.md#return
           summary: "{{ $labels.instance }} was evicted for its slow {{ $labels.resource }}"
           description: "It returns by itself once it is as fast as its peers. Otherwise repair it, or run `anabranch node remove`."
       - alert: AnabranchFailover
         expr: time() - max(anabranch_failover_last_timestamp_seconds) < 900
         labels: {severity: warning}
         annotations:
+          runbook: docs/failover.md#after-a-forced-or-automatic-failover
           summary: "A failover completed or aborted {{ $value | humanizeDuration }} ago"
           description: "Run `anabranch namespace describe` for its cause and its lag window."
       - alert: AnabranchGroupWithoutLeader
@@ -25,6 +28,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
+          runbook: docs/node-failures.md#restarts-and-old-disks
           summary: "A group at {{ $labels.site }} has no leader"
           description: "Run `anabranch node list`, and restart the nodes that are down."
       - alert: AnabranchReplicasDegraded
@@ -32,6 +36,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
+          runbook: docs/node-failures.md
           summary: "{{ $value }} groups led at {{ $labels.site }} have a lagging member"
           description: "One more failure can stop them. Run `anabranch node list`."
       - alert: AnabranchLeaseLost
@@ -39,6 +44,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
+          runbook: docs/failover.md#check-a-namespace
           summary: "{{ $labels.site }} has no lease and refuses writes"
           description: "Check its links to the other sites. Run `anabranch namespace describe`."
       - alert: AnabranchMultiSiteStepsWaiting
@@ -46,6 +52,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
+          runbook: docs/multi-site-durability.md#when-no-second-site-is-current
           summary: "Multi-site steps at {{ $labels.site }} wait for a second site"
           description: No standby site is reachable and current. Restore one, or remove the namespace's setting.
       - alert: AnabranchUnknownWorkflows
@@ -53,6 +60,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
+          runbook: docs/control-operations.md#unknown-workflows
           summary: "Requests in {{ $labels.namespace }} fail because their workflows' starts can be stranded"
           description: >-
             Bring the earlier active site back, or retire it. To answer NOT_FOUND instead, run
@@ -62,12 +70,14 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
+          runbook: docs/failover.md#check-a-namespace
           summary: "{{ $labels.peer }} is {{ $value | humanizeDuration }} behind {{ $labels.site }}"
           description: "A forced failover would roll back that much. Check the link and the standby site."
       - alert: AnabranchHistoryRolledBack
         expr: sum by (site, namespace) (increase(anabranch_reconciliation_switches_total[10m])) > 0
         labels: {severity: info}
         annotations:
+          runbook: docs/reconciliation.md#rollback-records
           summary: "Histories of namespace {{ $labels.namespace }} at {{ $labels.site }} have switched branches"
           description: "Run `anabranch rollback steps` to see the steps that can have run twice."
       - alert: AnabranchInputsPending
@@ -75,24 +85,28 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
+          runbook: docs/reconciliation.md#inputs
           summary: "{{ $value }} inputs at {{ $labels.site }} await re-injection"
           description: "The active site re-injects them once it has the losing branches. Check replication."
       - alert: AnabranchLateSignals
         expr: sum by (site, namespace) (increase(anabranch_reconciliation_signals_late_total[30m])) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/reconciliation.md#inputs
           summary: "Re-injected signals of namespace {{ $labels.namespace }} at {{ $labels.site }} found no open run"
           description: "Run `anabranch rollback late-signals`, and deliver those that matter."
       - alert: AnabranchRunsReopened
         expr: sum by (site, namespace) (increase(anabranch_reconciliation_runs_reopened_total[30m])) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/reconciliation.md#inputs
           summary: "Re-injected signals of namespace {{ $labels.namespace }} at {{ $labels.site }} have reopened closed runs"
           description: "Run `anabranch rollback list`. Clients can have read results that the new runs replace."
       - alert: AnabranchInputsDropped
         expr: sum by (site, namespace) (increase(anabranch_reconciliation_inputs_dropped_total[30m])) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/control-operations.md#without-a-second-site
           summary: "Acknowledged control operations of namespace {{ $labels.namespace }} have rolled back at {{ $labels.site }}"
           description: "Run `anabranch rollback dropped-inputs`, and tell their senders."
       - alert: AnabranchStepsStalled
@@ -100,6 +114,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
+          runbook: docs/failover.md#after-a-forced-or-automatic-failover
           summary: "{{ $value }} steps at {{ $labels.site }} started before a failover, and time out in over 5 minutes"
           description: "If the old site's workers are gone, run `anabranch workflow retry-steps --started-at SITE`."
       - alert: AnabranchRebuildBacklog
@@ -107,21 +122,26 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
+          runbook: docs/reconciliation.md#pacing
           summary: "{{ $value }} workflows at {{ $labels.site }} await a rebuild"
           description: "Rebuilds yield to live traffic. Add capacity if the count does not fall."
       - alert: AnabranchWorkflowQuarantined
         expr: sum by (site) (increase(anabranch_reconciliation_quarantines_total[30m])) > 0
         labels: {severity: critical}
         annotations:
+          runbook: docs/reconciliation.md#quarantine
           summary: "A workflow at {{ $labels.site }} could not be rebuilt"
           description: "`anabranch namespace describe` names it."
       - alert: AnabranchTaskBacklog
-        expr: sum by (site) (min_over_time(anabranch_matching_backlog[5m])) > 50
+        expr: >-
+          max by (namespace, task_queue, type)
+          (sum by (site, namespace, task_queue, type) (min_over_time(anabranch_task_queue_backlog[5m]))) > 50
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Tasks at {{ $labels.site }} wait for workers"
-          description: "Check that workers poll every task queue, or add workers."
+          runbook: docs/task-queues.md#statistics
+          summary: "{{ $value }} {{ $labels.type }} tasks wait in {{ $labels.namespace }}/{{ $labels.task_queue }}"
+          description: "Run `anabranch task-queue list`. Add workers, or raise the queue's limits."
       - alert: AnabranchRequestsRefused
         expr: >-
           sum by (site) (rate(anabranch_frontend_requests_total{code=~"RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL"}[5m]))
@@ -129,6 +149,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
+          runbook: docs/limits.md#load
           summary: "{{ $value | humanizePercentage }} of the calls at {{ $labels.site }} fail"
           description: "The site is overloaded or partly unavailable. Check the other alerts, then add nodes."
       - alert: AnabranchDiskAlmostFull
@@ -136,5 +157,6 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
+          runbook: docs/node-failures.md#disk-faults
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
           description: "A site with full disks refuses new work, and a node without space halts. Add nodes or shorten retention."

@@ -56,7 +56,7 @@ export function getWriterSite(deployment, id) {
 }
 
 /**
- * Formats a message as JSON without its empty fields, and with JSON payloads decoded. A payload
+ * Formats a message as JSON without its empty fields, and with payloads decoded. A payload
  * whose text is not JSON keeps its whitespace.
  *
  * @param {object} message
@@ -119,16 +119,54 @@ function isEmpty(value) {
 }
 
 /**
- * Adds the text of a JSON payload to `payloads`, and returns a marker with its index.
+ * Adds the text of a JSON, null or binary payload to `payloads`, and returns a marker with its index.
  *
  * @param {{metadata?: {encoding?: string}, data?: string}} value
  * @param {string[]} payloads
  */
 function decodePayload(value, payloads) {
-  if (!value?.data || !atob(value.metadata?.encoding ?? "").startsWith("json/")) {
+  const encoding = atob(value?.metadata?.encoding ?? "");
+  if (!/^(json\/|binary\/(null|plain)$)/.test(encoding)) {
     return value;
   }
-  const bytes = Uint8Array.from(atob(value.data), (character) => character.charCodeAt(0));
-  const text = new TextDecoder().decode(bytes);
+  const bytes = Uint8Array.from(atob(value.data ?? ""), (character) => character.charCodeAt(0));
+  const text =
+    encoding === "binary/null"
+      ? "null"
+      : encoding === "binary/plain"
+        ? formatBytes(bytes)
+        : unescapeLetters(new TextDecoder().decode(bytes));
   return `${PAYLOAD_MARKER}${payloads.push(text) - 1}`;
+}
+
+/** @param {Uint8Array} bytes */
+function formatBytes(bytes) {
+  const text = new TextDecoder().decode(bytes);
+  const content = /[\p{C}\ufffd]/u.test(text)
+    ? Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(" ")
+    : JSON.stringify(text);
+  return `<${formatCount(bytes.length, "byte")}: ${content}>`;
+}
+
+/**
+ * Replaces the escapes of visible characters outside ASCII, which Python's SDK writes for all of them.
+ *
+ * @param {string} json
+ */
+function unescapeLetters(json) {
+  if (!isJson(json)) {
+    return json;
+  }
+  return json.replace(/\\\\|(?:\\u[\da-f]{4})+/gi, (escapes) =>
+    escapes === "\\\\"
+      ? escapes
+      : JSON.stringify(JSON.parse(`"${escapes}"`))
+          .slice(1, -1)
+          .replace(/\p{C}/gu, (character) =>
+            character
+              .split("")
+              .map((unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`)
+              .join(""),
+          ),
+  );
 }

@@ -3,6 +3,7 @@ import { createElement, createSelector, formatUrl, getElement } from "./dom.js";
 import { historyPage } from "./history-page.js";
 import { namespacesPage } from "./namespaces-page.js";
 import { nodesPage } from "./nodes-page.js";
+import { queuesPage } from "./queues-page.js";
 import { repeatedStepsPage } from "./repeated-steps-page.js";
 import { rollbacksPage } from "./rollbacks-page.js";
 import {
@@ -22,6 +23,7 @@ const MENU = new Map([
   ["namespaces", namespacesPage],
   ["nodes", nodesPage],
   ["workflows", addGapNotes(workflowsPage)],
+  ["queues", queuesPage],
   ["rollbacks", rollbacksPage],
   ["steps", repeatedStepsPage],
 ]);

@@ -7,6 +7,8 @@ import {
   createRow,
   createTable,
   createWorkflowLink,
+  formatUrl,
+  navigateTo,
 } from "./dom.js";
 import { formatConstant, formatTime, getWriterSite } from "./format.js";
 import { createIncompleteNotes, describeGap } from "./report-gaps.js";
@@ -34,10 +36,28 @@ export const rollbacksPage = {
         "Each row is a part of a history that lost to another branch. A salvaged step kept its " +
           "result; a repeated step ran on both branches. A late signal found no open run.",
       ),
-      ...(await createRollbackList(view, "")),
+      createSearchForm(view),
+      ...(await createRollbackList(view, view.parameters.get("id") ?? "")),
     ];
   },
 };
+
+/** @param {View} view */
+function createSearchForm(view) {
+  const input = createElement("input", {
+    type: "search",
+    ariaLabel: "Workflow ID",
+    placeholder: "Workflow ID",
+    value: view.parameters.get("id") ?? "",
+  });
+  const button = createElement("button", { className: "primary" }, "Search");
+  const form = createElement("form", { className: "toolbar" }, input, button);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    navigateTo(formatUrl(view, "rollbacks", { id: input.value }));
+  };
+  return form;
+}
 
 /**
  * @param {View} view

@@ -1,6 +1,7 @@
-import { callSite } from "./api.js";
+import { callSite, captureFailure } from "./api.js";
 import { createElement, createNote, createPager, formatUrl } from "./dom.js";
 import { createEvent, createTaskSwitch } from "./event.js";
+import { createRunStatus } from "./run-status.js";
 
 /** @type {Page} */
 export const runPage = {
@@ -17,6 +18,10 @@ export const runPage = {
       execution: { workflowId: id, runId: run },
       nextPageToken: "",
     };
+    const { namespace, execution } = request;
+    const pendingDescription = captureFailure(
+      callSite(view.site, "DescribeWorkflowExecution", { namespace, execution }),
+    );
     const events = createElement("section", { className: "card run" });
     const pager = await createPager(async () => {
       const page = await callSite(view.site, method, request);
@@ -29,9 +34,13 @@ export const runPage = {
       run,
       order: isNewestFirst ? "oldest" : "newest",
     });
+    const description = await pendingDescription;
     return [
       createElement("h1", {}, id),
       createNote(`Run ${run}, ${isNewestFirst ? "newest" : "oldest"} event first`),
+      description instanceof Error
+        ? createNote(`The status is unknown: ${description.message}`)
+        : createRunStatus(description),
       createElement(
         "div",
         { className: "toolbar" },

@@ -115,6 +115,9 @@ function createSiteCard({ site, status, nodes, defect, unknownReason }, lag) {
         createBadge(formatConstant(status.role), ROLE_TONES[status.role] ?? "warning"),
       );
     }
+    if (status.drainedSites.includes(site)) {
+      heading.append(" ", createBadge("drained", "warning"));
+    }
     if (!lag && status.role === "SITE_ROLE_STANDBY") {
       card.append(createElement("p", { className: "lag warning" }, "Lag unknown"));
     }
@@ -167,7 +170,10 @@ function listFacts(status) {
   for (const lag of status.lags) {
     if (status.role !== "SITE_ROLE_ACTIVE" && Number(lag.eventCount) > 0) {
       const prefix = availableCount < partitionCount ? "at least " : "";
-      facts.push([`Unacknowledged by ${lag.site}`, prefix + formatCount(lag.eventCount, "event")]);
+      facts.push([
+        `Stored here, not yet at ${lag.site}`,
+        prefix + formatCount(lag.eventCount, "event"),
+      ]);
     }
   }
   return facts;

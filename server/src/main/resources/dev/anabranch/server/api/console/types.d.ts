@@ -60,6 +60,7 @@ interface PeerLag {
 interface NamespaceStatus {
   namespace: NamespaceRecord;
   role: string;
+  drainedSites: string[];
   lease?: { remainingMillis: string; grantCount: number; voterCount: number };
   partitionCount: number;
   unavailablePartitions: number[];
@@ -220,12 +221,61 @@ interface HistoryPage {
   nextPageToken: string;
 }
 
+interface TaskQueueSettings {
+  config?: {
+    queueRateLimit?: { rateLimit?: { requestsPerSecond: number } };
+    fairnessKeysRateLimitDefault?: { rateLimit?: { requestsPerSecond: number } };
+    queueConcurrencyLimit?: { concurrencyLimit?: { concurrentTasks: number } };
+    fairnessWeightOverrides: Record<string, number>;
+  };
+  defaultKeyConcurrency?: number;
+  concurrencyByKey: Record<string, number>;
+}
+
+interface TaskQueueSummary {
+  name: string;
+  type: string;
+  pollerCount: number;
+  stats: {
+    approximateBacklogCount: string;
+    approximateBacklogAge: string;
+    tasksAddRate: number;
+    tasksDispatchRate: number;
+  };
+  settings: TaskQueueSettings;
+}
+
+interface Failure {
+  message: string;
+  cause?: Failure;
+}
+
+interface PendingActivity {
+  activityId: string;
+  activityType: { name: string };
+  state: string;
+  attempt: number;
+  maximumAttempts: number;
+  nextAttemptScheduleTime?: string;
+  lastWorkerIdentity: string;
+  lastFailure?: Failure;
+}
+
+interface RunDescription {
+  workflowExecutionInfo: WorkflowList["executions"][number] & { taskQueue: string };
+  workflowExtendedInfo: { pauseInfo?: { identity: string; reason: string; pausedTime: string } };
+  pendingActivities: PendingActivity[];
+  pendingWorkflowTask?: { state: string; attempt: number };
+}
+
 /** The response of each method that the console can call. */
 interface Responses {
   ListNamespaces: { namespaces: NamespaceRecord[] };
   DescribeNamespace: NamespaceStatus;
   FailoverNamespace: { namespace: NamespaceRecord };
   ListNodes: SiteStatus;
+  ListTaskQueues: { queues: TaskQueueSummary[]; nextStartName: string };
+  DescribeWorkflowExecution: RunDescription;
   ListWorkflowExecutions: WorkflowList;
   GetWorkflowExecutionHistory: HistoryPage;
   GetWorkflowExecutionHistoryReverse: HistoryPage;

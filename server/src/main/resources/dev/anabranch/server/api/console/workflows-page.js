@@ -1,6 +1,5 @@
 import { callSite } from "./api.js";
 import {
-  createBadge,
   createElement,
   createNote,
   createPager,
@@ -9,11 +8,13 @@ import {
   formatUrl,
   navigateTo,
 } from "./dom.js";
-import { formatConstant, formatTime } from "./format.js";
+import { formatTime } from "./format.js";
+import { createStatusBadge } from "./run-status.js";
 
 const PAGE_SIZE = 50;
 const STATUSES = [
   "Running",
+  "Paused",
   "Completed",
   "Failed",
   "Canceled",
@@ -21,8 +22,6 @@ const STATUSES = [
   "ContinuedAsNew",
   "TimedOut",
 ];
-/** @type {Record<string, Tone>} */
-const STATUS_TONES = { running: "accent", completed: "good", "continued as new": "muted" };
 
 /** @type {Page} */
 export const workflowsPage = {
@@ -145,7 +144,6 @@ function createSearchForm(view) {
  */
 function createRunRow(view, run) {
   const { workflowId, runId } = run.execution;
-  const status = formatConstant(run.status);
   return createRow([
     createElement(
       "a",
@@ -153,7 +151,7 @@ function createRunRow(view, run) {
       workflowId,
     ),
     run.type.name,
-    createBadge(status, STATUS_TONES[status] ?? "bad"),
+    createStatusBadge(run.status),
     formatTime(run.startTime),
     formatTime(run.closeTime),
     createElement("span", { className: "muted" }, runId),
