@@ -1,24 +1,25 @@
 package dev.anabranch.cli.admin;
 
-import picocli.CommandLine.Mixin;
-import java.io.PrintWriter;
-import java.util.List;
-import java.util.ArrayList;
-import dev.anabranch.protocol.admin.DrainSiteRequest;
-import picocli.CommandLine.Parameters;
 import com.google.protobuf.util.Durations;
-import dev.anabranch.protocol.admin.DrainSiteResponse;
-import dev.anabranch.protocol.admin.NamespaceTargets;
 import dev.anabranch.cli.TextTable;
-import io.grpc.StatusRuntimeException;
-import java.time.Duration;
-import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
+import dev.anabranch.protocol.admin.DrainSiteRequest;
+import dev.anabranch.protocol.admin.DrainSiteResponse;
+import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
+import dev.anabranch.protocol.admin.NamespaceTargets;
+import io.grpc.StatusRuntimeException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 /** Moves every namespace away from a site, and keeps failovers from choosing it. */
 @Command(
     name = "drain",
@@ -37,7 +38,8 @@ public final class DrainCommand implements Callable<Integer> {
       names = "--timeout",
       paramLabel = "DURATION",
       defaultValue = "5s",
-      description = "Limits each namespace's wait for low lag, and then its write pause. Default: 5s.")
+      description =
+          "Limits each namespace's wait for low lag, and then its write pause. Default: 5s.")
   private Duration timeout;
 
   @Mixin private AdminOptions admin;
@@ -48,7 +50,9 @@ public final class DrainCommand implements Callable<Integer> {
   record Result(List<Move> moves) {}
 
   /** Ends a drain. */
-  @Command(name = "undrain", description = "Let a drained site become active again. No namespace moves back by itself.")
+  @Command(
+      name = "undrain",
+      description = "Let a drained site become active again. No namespace moves back by itself.")
   public static final class Undrain implements Runnable {
     @Parameters(paramLabel = "SITE", description = "The drained site.")
     private String site;
@@ -58,7 +62,8 @@ public final class DrainCommand implements Callable<Integer> {
     @Override
     public void run() {
       admin.callAndPrint(
-          stub -> stub.drainSite(DrainSiteRequest.newBuilder().setSite(site).setUndrain(true).build()),
+          stub ->
+              stub.drainSite(DrainSiteRequest.newBuilder().setSite(site).setUndrain(true).build()),
           (_, output) -> output.printf("Site %s can become active again.%n", site));
     }
   }
@@ -66,17 +71,21 @@ public final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Result result = admin.openStub(this::moveNamespaces);
-    long remainingCount = result.moves().stream().filter(move -> move.activeSite().equals(site)).count();
+    long remainingCount =
+        result.moves().stream().filter(move -> move.activeSite().equals(site)).count();
     admin.printResult(result, (_, output) -> printMoves(result.moves(), remainingCount, output));
     return remainingCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
   private Result moveNamespaces(AdminServiceBlockingStub stub) {
     DrainSiteResponse response =
-        stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).drainSite(DrainSiteRequest.newBuilder().setSite(site).build());
+        stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT)
+            .drainSite(DrainSiteRequest.newBuilder().setSite(site).build());
     return new Result(
         response.getNamespacesList().stream()
-            .gather(Gatherers.mapConcurrent(CONCURRENT_FAILOVER_COUNT, targets -> moveNamespace(stub, targets)))
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_FAILOVER_COUNT, targets -> moveNamespace(stub, targets)))
             .toList());
   }
 
@@ -97,15 +106,21 @@ public final class DrainCommand implements Callable<Integer> {
         failures.add(targetSite + ": " + e.getStatus().getDescription());
       }
     }
-    return new Move(targets.getNamespace(), site, failures.isEmpty() ? List.of("It has no other site in service.") : failures);
+    return new Move(
+        targets.getNamespace(),
+        site,
+        failures.isEmpty() ? List.of("It has no other site in service.") : failures);
   }
 
   private void printMoves(List<Move> moves, long remainingCount, PrintWriter output) {
     if (!moves.isEmpty()) {
       TextTable table = new TextTable("NAMESPACE", "ACTIVE SITE", "FAILURES");
-      moves.forEach(move -> table.addRow(move.namespace(), move.activeSite(), String.join(" ", move.failures())));
+      moves.forEach(
+          move ->
+              table.addRow(move.namespace(), move.activeSite(), String.join(" ", move.failures())));
       table.print(output);
     }
-    output.printf("Site %s is drained. Namespaces that are still active there: %d.%n", site, remainingCount);
+    output.printf(
+        "Site %s is drained. Namespaces that are still active there: %d.%n", site, remainingCount);
   }
 }

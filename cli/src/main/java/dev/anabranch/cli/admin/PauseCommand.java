@@ -1,34 +1,35 @@
 package dev.anabranch.cli.admin;
 
-import java.util.UUID;
-import java.util.List;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
-import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Mixin;
-import java.io.PrintWriter;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import dev.anabranch.cli.AddressOptions;
-import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;
-import io.grpc.StatusRuntimeException;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import java.util.ArrayList;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
-import dev.anabranch.cli.TextTable;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
-import java.time.Duration;
 import dev.anabranch.cli.OutputOptions;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
-import io.temporal.api.common.v1.WorkflowExecution;
-import java.util.concurrent.Callable;
+import dev.anabranch.cli.TextTable;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
-import picocli.CommandLine.ExitCode;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 /** Pauses or unpauses one workflow, or each open run that matches a query. */
 abstract class PauseCommand implements Callable<Integer> {
   private static final int PAGE_SIZE = 1_000;
@@ -53,7 +54,10 @@ abstract class PauseCommand implements Callable<Integer> {
     @Parameters(paramLabel = "ID", description = "The workflow ID.")
     private String workflowId = "";
 
-    @Option(names = "--query", paramLabel = "QUERY", description = "A list filter that selects the runs.")
+    @Option(
+        names = "--query",
+        paramLabel = "QUERY",
+        description = "A list filter that selects the runs.")
     private @Nullable String query;
   }
 
@@ -64,7 +68,11 @@ abstract class PauseCommand implements Callable<Integer> {
   @Command(
       name = "pause",
       description = "Pause workflows. They record signals, results and timers, and start no task.",
-      footer = {"", "Example:", "  anabranch workflow pause --query \"WorkflowType = 'Shipment'\" --reason 'bad build'"})
+      footer = {
+        "",
+        "Example:",
+        "  anabranch workflow pause --query \"WorkflowType = 'Shipment'\" --reason 'bad build'"
+      })
   static final class Pause extends PauseCommand {
     Pause() {
       super(/* isPause= */ true);
@@ -84,7 +92,8 @@ abstract class PauseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Result result = address.callSite(channel -> changeTargets(WorkflowServiceGrpc.newBlockingStub(channel)));
+    Result result =
+        address.callSite(channel -> changeTargets(WorkflowServiceGrpc.newBlockingStub(channel)));
     output.print(result, writer -> printResult(result, writer));
     return result.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
@@ -98,15 +107,24 @@ abstract class PauseCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--query must not be empty");
     }
     var request =
-        ListWorkflowExecutionsRequest.newBuilder().setNamespace(namespace.getName()).setQuery(target.query).setPageSize(PAGE_SIZE);
+        ListWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(namespace.getName())
+            .setQuery(target.query)
+            .setPageSize(PAGE_SIZE);
     WorkflowExecutionStatus sourceStatus =
-        isPause ? WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING : WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
+        isPause
+            ? WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
+            : WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
     int runCount = 0;
     List<Failure> failures = new ArrayList<>();
     do {
-      var page = stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listWorkflowExecutions(request.build());
+      var page =
+          stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listWorkflowExecutions(request.build());
       List<WorkflowExecution> runs =
-          page.getExecutionsList().stream().filter(run -> run.getStatus() == sourceStatus).map(WorkflowExecutionInfo::getExecution).toList();
+          page.getExecutionsList().stream()
+              .filter(run -> run.getStatus() == sourceStatus)
+              .map(WorkflowExecutionInfo::getExecution)
+              .toList();
       runs.stream()
           .gather(Gatherers.mapConcurrent(CONCURRENT_CALL_COUNT, run -> tryChangeRun(stub, run)))
           .flatMap(Optional::stream)
@@ -122,7 +140,8 @@ abstract class PauseCommand implements Callable<Integer> {
       changeRun(stub, run);
       return Optional.empty();
     } catch (StatusRuntimeException e) {
-      return Optional.of(new Failure(run.getWorkflowId(), run.getRunId(), String.valueOf(e.getMessage())));
+      return Optional.of(
+          new Failure(run.getWorkflowId(), run.getRunId(), String.valueOf(e.getMessage())));
     }
   }
 
@@ -134,7 +153,8 @@ abstract class PauseCommand implements Callable<Integer> {
         return;
       } catch (StatusRuntimeException e) {
         Status.Code code = e.getStatus().getCode();
-        if (attempt == MAX_ATTEMPT_COUNT || (code != Status.Code.UNAVAILABLE && code != Status.Code.RESOURCE_EXHAUSTED)) {
+        if (attempt == MAX_ATTEMPT_COUNT
+            || (code != Status.Code.UNAVAILABLE && code != Status.Code.RESOURCE_EXHAUSTED)) {
           throw e;
         }
       }
@@ -142,17 +162,28 @@ abstract class PauseCommand implements Callable<Integer> {
     }
   }
 
-  private void sendRequest(WorkflowServiceBlockingStub stub, WorkflowExecution run, String requestId) {
+  private void sendRequest(
+      WorkflowServiceBlockingStub stub, WorkflowExecution run, String requestId) {
     if (isPause) {
       stub.pauseWorkflowExecution(
           PauseWorkflowExecutionRequest.newBuilder()
-              .setNamespace(namespace.getName()).setWorkflowId(run.getWorkflowId()).setRunId(run.getRunId())
-              .setIdentity(IDENTITY).setReason(reason).setRequestId(requestId).build());
+              .setNamespace(namespace.getName())
+              .setWorkflowId(run.getWorkflowId())
+              .setRunId(run.getRunId())
+              .setIdentity(IDENTITY)
+              .setReason(reason)
+              .setRequestId(requestId)
+              .build());
     } else {
       stub.unpauseWorkflowExecution(
           UnpauseWorkflowExecutionRequest.newBuilder()
-              .setNamespace(namespace.getName()).setWorkflowId(run.getWorkflowId()).setRunId(run.getRunId())
-              .setIdentity(IDENTITY).setReason(reason).setRequestId(requestId).build());
+              .setNamespace(namespace.getName())
+              .setWorkflowId(run.getWorkflowId())
+              .setRunId(run.getRunId())
+              .setIdentity(IDENTITY)
+              .setReason(reason)
+              .setRequestId(requestId)
+              .build());
     }
   }
 
@@ -160,7 +191,10 @@ abstract class PauseCommand implements Callable<Integer> {
     writer.printf("%s %d workflows.%n", isPause ? "Paused" : "Unpaused", result.changedCount());
     if (!result.failures().isEmpty()) {
       TextTable table = new TextTable("FAILED WORKFLOW", "RUN", "REASON");
-      result.failures().forEach(failure -> table.addRow(failure.workflowId(), failure.runId(), failure.reason()));
+      result
+          .failures()
+          .forEach(
+              failure -> table.addRow(failure.workflowId(), failure.runId(), failure.reason()));
       table.print(writer);
     }
   }

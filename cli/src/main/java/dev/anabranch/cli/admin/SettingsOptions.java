@@ -1,11 +1,11 @@
 package dev.anabranch.cli.admin;
 
-import dev.anabranch.protocol.namespace.SiteList;
 import com.google.common.base.Splitter;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.namespace.ActivityTypeList;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.namespace.SiteList;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -63,9 +63,12 @@ final class SettingsOptions {
   @Option(
       names = "--preferred-sites",
       paramLabel = "SITE,...",
-      description = "The order in which automatic failovers and drains consider sites. '' removes it.")
+      description =
+          "The order in which automatic failovers and drains consider sites. '' removes it.")
   void setPreferredSites(String sites) {
-    update.setPreferredSites(SiteList.newBuilder().addAllNames(Splitter.on(',').trimResults().omitEmptyStrings().split(sites)));
+    update.setPreferredSites(
+        SiteList.newBuilder()
+            .addAllNames(Splitter.on(',').trimResults().omitEmptyStrings().split(sites)));
   }
 
   @Option(

@@ -2,13 +2,18 @@ package dev.anabranch.cli.admin;
 
 import static dev.anabranch.cli.admin.AdminOptions.CALL_TIMEOUT;
 
+import dev.anabranch.cli.TextTable;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.DescribeBranchesRequest;
+import dev.anabranch.protocol.admin.ListBatchFailuresRequest;
+import dev.anabranch.protocol.admin.ListBatchFailuresResponse;
 import dev.anabranch.protocol.admin.ReadBranchRequest;
 import dev.anabranch.protocol.admin.RetryStepsRequest;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.job.BatchFailure;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
+import java.io.PrintWriter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
@@ -19,8 +24,15 @@ import picocli.CommandLine.Parameters;
 /** The {@code workflow} commands. The {@code temporal} CLI does everything else with workflows. */
 @Command(
     name = "workflow",
-    description = "Show a workflow's history tree, pause workflows, and retry steps after a site failure.",
-    subcommands = {WorkflowCommand.BranchesCommand.class, WorkflowCommand.RetryStepsCommand.class, PauseCommand.Pause.class, PauseCommand.Unpause.class})
+    description =
+        "Show a workflow's history tree, pause workflows, and retry steps after a site failure.",
+    subcommands = {
+      WorkflowCommand.BranchesCommand.class,
+      WorkflowCommand.RetryStepsCommand.class,
+      PauseCommand.Pause.class,
+      PauseCommand.Unpause.class,
+      WorkflowCommand.BatchFailuresCommand.class
+    })
 public final class WorkflowCommand {
   private WorkflowCommand() {}
 
@@ -140,6 +152,39 @@ public final class WorkflowCommand {
         request.setPageToken(page.getNextPageToken());
       } while (!request.getPageToken().isEmpty());
       return RetryStepsResponse.newBuilder().setStepCount(stepCount).build();
+    }
+  }
+
+  @Command(
+      name = "batch-failures",
+      description =
+          "List the first workflows that a batch operation could not change, with the reasons.")
+  static final class BatchFailuresCommand implements Runnable {
+    @Parameters(paramLabel = "JOB", description = "The job ID of the batch operation.")
+    private String jobId;
+
+    @Mixin private NamespaceOption namespace;
+    @Mixin private AdminOptions admin;
+
+    @Override
+    public void run() {
+      var request =
+          ListBatchFailuresRequest.newBuilder().setNamespace(namespace.getName()).setJobId(jobId);
+      admin.callAndPrint(
+          stub -> stub.listBatchFailures(request.build()), BatchFailuresCommand::printFailures);
+    }
+
+    private static void printFailures(ListBatchFailuresResponse response, PrintWriter output) {
+      TextTable table = new TextTable("WORKFLOW ID", "RUN ID", "REASON");
+      for (BatchFailure failure : response.getFailuresList()) {
+        table.addRow(
+            failure.getExecution().getWorkflowId(),
+            failure.getExecution().getRunId(),
+            failure.getReason());
+      }
+      table.print(output);
+      output.printf(
+          "Listed %d of %d failures.%n", response.getFailuresCount(), response.getFailedCount());
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.anabranch.cli.server;
 
-import dev.anabranch.cli.admin.DrainCommand;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.cli.AddressOptions;
 import dev.anabranch.cli.OutputOptions;
+import dev.anabranch.cli.admin.DrainCommand;
 import dev.anabranch.protocol.node.InitSiteRequest;
 import dev.anabranch.protocol.node.InitSiteResponse;
 import dev.anabranch.protocol.node.NodeServiceGrpc;

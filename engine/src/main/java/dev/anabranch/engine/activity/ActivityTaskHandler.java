@@ -1,10 +1,9 @@
 package dev.anabranch.engine.activity;
 
-import dev.anabranch.engine.run.PauseHandler;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
 
-import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.run.PauseHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.WorkflowLimits;

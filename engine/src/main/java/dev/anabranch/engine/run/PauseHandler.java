@@ -1,26 +1,28 @@
 package dev.anabranch.engine.run;
 
-import dev.anabranch.engine.state.Errors;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
-import io.temporal.api.history.v1.WorkflowExecutionUnpausedEventAttributes;
 import dev.anabranch.engine.child.Suspensions;
-import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.state.RunState;
-import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
-import dev.anabranch.engine.task.WorkflowTaskScheduler;
-import io.temporal.api.enums.v1.EventType;
-import io.temporal.api.history.v1.WorkflowExecutionPausedEventAttributes;
-import dev.anabranch.protocol.FormatVersions;
-import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionResponse;
-import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.history.v1.WorkflowExecutionPausedEventAttributes;
+import io.temporal.api.history.v1.WorkflowExecutionUnpausedEventAttributes;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionResponse;
+
 /** Pauses and unpauses a run. A paused run records its inputs, and starts no task. */
 public final class PauseHandler {
   private PauseHandler() {}
 
-  public static PauseWorkflowExecutionResponse pauseRun(Decision decision, PauseWorkflowExecutionRequest request) {
+  public static PauseWorkflowExecutionResponse pauseRun(
+      Decision decision, PauseWorkflowExecutionRequest request) {
     checkFields(decision, request.getIdentity(), request.getReason(), request.getRequestId());
     if (decision.requireOpenRun(request.getRunId()).hasPause()) {
       throw Errors.createFailedPrecondition("Workflow is already paused.");
@@ -38,7 +40,8 @@ public final class PauseHandler {
     return PauseWorkflowExecutionResponse.getDefaultInstance();
   }
 
-  public static UnpauseWorkflowExecutionResponse unpauseRun(Decision decision, UnpauseWorkflowExecutionRequest request) {
+  public static UnpauseWorkflowExecutionResponse unpauseRun(
+      Decision decision, UnpauseWorkflowExecutionRequest request) {
     checkFields(decision, request.getIdentity(), request.getReason(), request.getRequestId());
     if (!decision.requireOpenRun(request.getRunId()).hasPause()) {
       throw Errors.createFailedPrecondition("Workflow is not paused.");
@@ -64,13 +67,17 @@ public final class PauseHandler {
 
   /** Returns the status that clients see. */
   public static WorkflowExecutionStatus getVisibleStatus(RunState run) {
-    return run.hasPause() ? WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED : run.getStatus();
+    return run.hasPause()
+        ? WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED
+        : run.getStatus();
   }
 
-  private static void checkFields(Decision decision, String identity, String reason, String requestId) {
+  private static void checkFields(
+      Decision decision, String identity, String reason, String requestId) {
     // An earlier release would fold either event as the close of the run.
     if (decision.getContext().formatVersion() < FormatVersions.VERSION_4) {
-      throw Errors.createFailedPrecondition("Pausing a workflow needs format version 4. Upgrade all sites first.");
+      throw Errors.createFailedPrecondition(
+          "Pausing a workflow needs format version 4. Upgrade all sites first.");
     }
     decision.getLimits().checkIdLength("Identity", identity);
     decision.getLimits().checkIdLength("Reason", reason);

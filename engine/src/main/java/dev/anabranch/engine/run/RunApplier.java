@@ -149,7 +149,7 @@ public final class RunApplier {
 
   private static void applyStarted(RunState.Builder run, HistoryEvent event) {
     var attributes = event.getWorkflowExecutionStartedEventAttributes();
-    var retained = attributes.toBuilder();
+    var retained = attributes.toBuilder().clearPrevAutoResetPoints();
     if (!attributes.hasRetryPolicy() && attributes.getCronSchedule().isEmpty()) {
       retained.clearInput().clearHeader().clearMemo().clearSearchAttributes();
     }

@@ -15,6 +15,7 @@ import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
+import io.temporal.api.workflow.v1.ResetPoints;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,10 @@ public final class RunCloser {
             .clearSignalBacklog();
     origin.getLineageBuilder().setRunIndex(previous.getOrigin().getLineage().getRunIndex() + 1);
     decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
+    if (previous.getResetPointsCount() > 0) {
+      nextStart.setPrevAutoResetPoints(
+          ResetPoints.newBuilder().addAllPoints(previous.getResetPointsList()));
+    }
     HistoryEvent.Builder startedEvent =
         decision
             .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_STARTED)

@@ -1,6 +1,5 @@
 package dev.anabranch.engine.run;
 
-import java.util.stream.Stream;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED;
 import static io.temporal.api.enums.v1.PendingWorkflowTaskState.PENDING_WORKFLOW_TASK_STATE_SCHEDULED;
 import static io.temporal.api.enums.v1.PendingWorkflowTaskState.PENDING_WORKFLOW_TASK_STATE_STARTED;
@@ -27,6 +26,7 @@ import io.temporal.api.workflow.v1.WorkflowExecutionExtendedInfo;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Builds the descriptions of a run that describe and list calls return. */
 public final class RunDescriptions {
@@ -50,6 +50,9 @@ public final class RunDescriptions {
     // The Go SDK dereferences the search attributes of a description, so they are always present.
     var info = buildExecutionInfo(workflowId, run).toBuilder();
     info.mergeSearchAttributes(SearchAttributes.getDefaultInstance());
+    if (run.getResetPointsCount() > 0) {
+      info.getAutoResetPointsBuilder().addAllPoints(run.getResetPointsList());
+    }
     var response =
         DescribeWorkflowExecutionResponse.newBuilder()
             .setExecutionConfig(config)
@@ -100,7 +103,10 @@ public final class RunDescriptions {
     List<String> pauseInfo = listPauseInfo(run);
     if (run.hasPause()) {
       pauseInfo =
-          Stream.concat(Stream.of("Workflow:" + workflowId, "Reason:" + run.getPause().getReason()), pauseInfo.stream()).toList();
+          Stream.concat(
+                  Stream.of("Workflow:" + workflowId, "Reason:" + run.getPause().getReason()),
+                  pauseInfo.stream())
+              .toList();
     }
     if (!pauseInfo.isEmpty()) {
       DerivedAttributes.putKeywordList(

@@ -1,11 +1,10 @@
 package dev.anabranch.engine.state;
 
-import dev.anabranch.engine.run.PauseHandler;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW;
 
 import dev.anabranch.engine.activity.Activities;
-import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.run.PauseHandler;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingWorkflowTask;

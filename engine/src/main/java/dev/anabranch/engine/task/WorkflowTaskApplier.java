@@ -69,7 +69,7 @@ public final class WorkflowTaskApplier {
         .setPreviousStartedEventId(
             event.getWorkflowTaskCompletedEventAttributes().getStartedEventId())
         .setPreviousCompletionTransitionId(transitionId);
-    VersioningApplier.applyTaskCompleted(run, event.getWorkflowTaskCompletedEventAttributes());
+    VersioningApplier.applyTaskCompleted(run, event);
   }
 
   /** Applies a Failed or a TimedOut event. */

@@ -8,10 +8,12 @@ import dev.anabranch.protocol.state.RunVersioning;
 import dev.anabranch.protocol.state.WorkerBuilds;
 import io.temporal.api.deployment.v1.InheritedAutoUpgradeInfo;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionOptionsUpdatedEventAttributes;
 import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 import io.temporal.api.history.v1.WorkflowTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.WorkflowTaskStartedEventAttributes;
+import io.temporal.api.workflow.v1.ResetPointInfo;
 import io.temporal.api.workflow.v1.WorkflowExecutionVersioningInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ public final class VersioningApplier {
 
   public static void applyRunStarted(
       RunState.Builder run, WorkflowExecutionStartedEventAttributes start) {
+    run.addAllResetPoints(start.getPrevAutoResetPoints().getPointsList());
     if (start.hasVersioningOverride()) {
       getInfoBuilder(run).setVersioningOverride(start.getVersioningOverride());
     }
@@ -50,8 +53,11 @@ public final class VersioningApplier {
     }
   }
 
-  public static void applyTaskCompleted(
-      RunState.Builder run, WorkflowTaskCompletedEventAttributes completed) {
+  public static void applyTaskCompleted(RunState.Builder run, HistoryEvent event) {
+    var completed = event.getWorkflowTaskCompletedEventAttributes();
+    if (isNewBuild(run, completed)) {
+      addResetPoint(run, event);
+    }
     run.setWorkerBuilds(addWorkerBuild(run.getWorkerBuilds(), completed));
     if (!completed.hasDeploymentVersion() && !run.hasVersioning()) {
       return;
@@ -97,6 +103,47 @@ public final class VersioningApplier {
         .addAllUnversionedBuildIds(appendValue(builds.getUnversionedBuildIdsList(), buildId))
         .addAllBinaryChecksums(appendValue(builds.getBinaryChecksumsList(), checksum))
         .build();
+  }
+
+  private static boolean isNewBuild(
+      RunState.Builder run, WorkflowTaskCompletedEventAttributes completed) {
+    if (completed.hasDeploymentVersion()) {
+      return !run.getVersioningOrBuilder()
+          .getUsedVersionIdsList()
+          .contains(VersionIds.fromVersion(completed.getDeploymentVersion()));
+    }
+    WorkerBuilds builds = run.getWorkerBuilds();
+    return isNewValue(
+            builds.getUnversionedBuildIdsList(), completed.getWorkerVersion().getBuildId())
+        || isNewValue(builds.getBinaryChecksumsList(), completed.getBinaryChecksum());
+  }
+
+  private static void addResetPoint(RunState.Builder run, HistoryEvent event) {
+    var completed = event.getWorkflowTaskCompletedEventAttributes();
+    String buildId =
+        completed.hasDeploymentVersion()
+            ? completed.getDeploymentVersion().getBuildId()
+            : completed.getWorkerVersion().getBuildId();
+    String checksum = completed.getBinaryChecksum();
+    if (buildId.length() + checksum.length() > MAX_BUILD_LIST_LENGTH
+        || run.getResetPointsList().stream()
+            .anyMatch(
+                point ->
+                    point.getBuildId().equals(buildId)
+                        && point.getBinaryChecksum().equals(checksum))) {
+      return;
+    }
+    if (run.getResetPointsCount() >= MAX_USED_VERSION_COUNT) {
+      run.removeResetPoints(0);
+    }
+    run.addResetPoints(
+        ResetPointInfo.newBuilder()
+            .setBuildId(buildId)
+            .setBinaryChecksum(checksum)
+            .setRunId(run.getRunId())
+            .setFirstWorkflowTaskCompletedId(event.getEventId())
+            .setCreateTime(event.getEventTime())
+            .setResettable(true));
   }
 
   private static boolean isNewValue(List<String> values, String value) {

@@ -1,6 +1,5 @@
 package dev.anabranch.server.namespace;
 
-import dev.anabranch.protocol.namespace.SettingsUpdate;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.state.Errors;
@@ -8,6 +7,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.namespace.UpdateNamespaceCommand;
 import io.temporal.api.errordetails.v1.NamespaceAlreadyExistsFailure;
 import java.time.Duration;
@@ -111,7 +111,10 @@ public final class NamespaceEditor {
   }
 
   private void checkPreferredSites(SettingsUpdate update) {
-    update.getPreferredSites().getNamesList().forEach(site -> checkKnownSite(deploymentSites, site));
+    update
+        .getPreferredSites()
+        .getNamesList()
+        .forEach(site -> checkKnownSite(deploymentSites, site));
   }
 
   private static void requireSecondSiteIfNeeded(NamespaceRecord namespace) {

@@ -50,7 +50,10 @@ final class SettingsEditor {
       updated.setKeepRunsClosed(update.getKeepRunsClosed());
     }
     if (update.hasPreferredSites()) {
-      updated.clearPreferredSites().addAllPreferredSites(update.getPreferredSites().getNamesList().stream().distinct().toList());
+      updated
+          .clearPreferredSites()
+          .addAllPreferredSites(
+              update.getPreferredSites().getNamesList().stream().distinct().toList());
     }
     if (update.hasAutomaticFailover()) {
       updated.setAutomaticFailover(update.getAutomaticFailover());

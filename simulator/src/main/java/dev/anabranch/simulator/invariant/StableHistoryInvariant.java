@@ -74,7 +74,8 @@ final class StableHistoryInvariant implements Invariant {
       checkDescription(call, request, description.getWorkflowExecutionInfo());
     } else if (call.request() instanceof QueryWorkflowRequest request
         && call.response() instanceof QueryWorkflowResponse answer) {
-      if (answer.getQueryRejected().getStatus() != WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED) {
+      if (answer.getQueryRejected().getStatus()
+          != WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED) {
         checkQueryAnswer(call, request, TextPayloads.decodeText(answer.getQueryResult()));
       }
     } else if (call.response() instanceof PollWorkflowTaskQueueResponse task) {
@@ -164,7 +165,7 @@ final class StableHistoryInvariant implements Invariant {
     }
     boolean isRunning =
         info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
-|| info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
+            || info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
     return lastEvent.getRunId().equals(runId)
         && lastEvent.getEvent().getEventId() == info.getHistoryLength()
         && lastEvent.closesRun() != isRunning;

@@ -1,20 +1,25 @@
 package dev.anabranch.systemtest.api;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.anabranch.protocol.admin.DrainSiteResponse;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.anabranch.protocol.admin.DrainSiteRequest;
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.simulator.scenario.Scenario;
-import dev.anabranch.simulator.scenario.ScenarioOptions;
-import dev.anabranch.simulator.scenario.ScenarioClient;
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
+import dev.anabranch.protocol.admin.DrainSiteResponse;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
-/** Which site takes a namespace over: not a drained one, then one with workers, then a preferred one. */
+import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.scenario.ScenarioClient;
+import dev.anabranch.simulator.scenario.ScenarioOptions;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Which site takes a namespace over: not a drained one, then one with workers, then a preferred
+ * one.
+ */
 class SiteDrainTest {
   private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(2));
   private final ScenarioClient client = scenario.createClient("central", Scenario.NAMESPACE);
@@ -29,7 +34,10 @@ class SiteDrainTest {
     "central, central, central, west"
   })
   void automaticFailoverChoosesItsTarget(
-      String preferredSite, @Nullable String workerSite, @Nullable String drainedSite, String expectedSite) {
+      String preferredSite,
+      @Nullable String workerSite,
+      @Nullable String drainedSite,
+      String expectedSite) {
     preferSite(preferredSite);
     if (drainedSite != null) {
       drainSite(drainedSite, /* undrain= */ false);
@@ -48,7 +56,8 @@ class SiteDrainTest {
   @Test
   void drainedSiteIsNoTargetUntilItIsUndrained() {
     preferSite("west");
-    assertThat(drainSite("east", /* undrain= */ false).getNamespaces(0).getTargetSitesList()).containsExactly("west", "central");
+    assertThat(drainSite("east", /* undrain= */ false).getNamespaces(0).getTargetSitesList())
+        .containsExactly("west", "central");
     client.failOverGracefully();
     assertThat(drainSite("east", /* undrain= */ false).getNamespacesList()).isEmpty();
     assertThat(client.describeNamespace().getDrainedSitesList()).containsExactly("east");
@@ -66,18 +75,26 @@ class SiteDrainTest {
     drainSite("west", /* undrain= */ false);
     drainSite("central", /* undrain= */ false);
 
-    assertThatThrownBy(() -> drainSite("east", /* undrain= */ false)).hasMessageContaining("no other site");
-    assertThatThrownBy(() -> drainSite("north", /* undrain= */ false)).hasMessageContaining("north");
+    assertThatThrownBy(() -> drainSite("east", /* undrain= */ false))
+        .hasMessageContaining("no other site");
+    assertThatThrownBy(() -> drainSite("north", /* undrain= */ false))
+        .hasMessageContaining("north");
     assertThatThrownBy(() -> preferSite("north")).hasMessageContaining("north");
   }
 
   private DrainSiteResponse drainSite(String site, boolean undrain) {
-    return client.call(AdminServiceGrpc.getDrainSiteMethod(), DrainSiteRequest.newBuilder().setSite(site).setUndrain(undrain).build());
+    return client.call(
+        AdminServiceGrpc.getDrainSiteMethod(),
+        DrainSiteRequest.newBuilder().setSite(site).setUndrain(undrain).build());
   }
 
   private void preferSite(String site) {
     var request = UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
-    request.getSettingsBuilder().setAutomaticFailover(true).getPreferredSitesBuilder().addNames(site);
+    request
+        .getSettingsBuilder()
+        .setAutomaticFailover(true)
+        .getPreferredSitesBuilder()
+        .addNames(site);
     client.call(AdminServiceGrpc.getUpdateNamespaceMethod(), request.build());
   }
 }

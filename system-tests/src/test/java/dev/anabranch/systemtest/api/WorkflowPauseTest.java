@@ -1,26 +1,28 @@
 package dev.anabranch.systemtest.api;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.anabranch.engine.state.Runs;
-import org.junit.jupiter.api.Test;
-import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
+import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
 import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;
-import java.util.concurrent.CompletableFuture;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
-import dev.anabranch.simulator.client.RequestFactory;
 import java.time.Duration;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
-import io.temporal.api.common.v1.WorkflowExecution;
-import dev.anabranch.simulator.scenario.ScenarioClient;
-import io.temporal.api.command.v1.Command;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
 /** A paused run records its inputs and starts no task, at any site. */
 class WorkflowPauseTest {
   private static final String WORKFLOW_ID = "shipment";
@@ -31,7 +33,10 @@ class WorkflowPauseTest {
 
   @Test
   void pauseSurvivesAForcedFailoverAndHoldsBackAllTasks() {
-    worker.scheduleActivities(WORKFLOW_ID, List.of(ManualWorker.createActivity("running", 0), ManualWorker.createActivity("waiting", 0)));
+    worker.scheduleActivities(
+        WORKFLOW_ID,
+        List.of(
+            ManualWorker.createActivity("running", 0), ManualWorker.createActivity("waiting", 0)));
     var runningTask = worker.pollActivity();
     pauseRun(client, "first");
     worker.completeActivity(runningTask.getTaskToken());
@@ -46,9 +51,14 @@ class WorkflowPauseTest {
 
     assertThat(List.of(workflowPoll, activityPoll)).noneMatch(CompletableFuture::isDone);
     var description = west.describeRun(WORKFLOW_ID, "");
-    assertThat(description.getWorkflowExecutionInfo().getStatus()).isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED);
-    assertThat(description.getWorkflowExtendedInfo().getPauseInfo().getReason()).isEqualTo("bad build");
-    assertThat(countRuns(west, "ExecutionStatus = 'Paused' AND TemporalPauseInfo = 'Reason:bad build'")).isOne();
+    assertThat(description.getWorkflowExecutionInfo().getStatus())
+        .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED);
+    assertThat(description.getWorkflowExtendedInfo().getPauseInfo().getReason())
+        .isEqualTo("bad build");
+    assertThat(
+            countRuns(
+                west, "ExecutionStatus = 'Paused' AND TemporalPauseInfo = 'Reason:bad build'"))
+        .isOne();
     assertThat(countRuns(west, "ExecutionStatus = 'Running'")).isZero();
 
     unpauseRun(west, "second");
@@ -69,7 +79,9 @@ class WorkflowPauseTest {
     Command.Builder activity = ManualWorker.createActivity("charge", 0).toBuilder();
     activity.getScheduleActivityTaskCommandAttributesBuilder().setRequestEagerExecution(true);
 
-    var response = worker.completeTask(worker.createCompletion(task).addCommands(activity).setReturnNewWorkflowTask(true));
+    var response =
+        worker.completeTask(
+            worker.createCompletion(task).addCommands(activity).setReturnNewWorkflowTask(true));
 
     assertThat(response.getActivityTasksList()).isEmpty();
     assertThat(response.hasWorkflowTask()).isFalse();
@@ -95,15 +107,25 @@ class WorkflowPauseTest {
     client.startWorkflow(WORKFLOW_ID);
     pauseRun(client, "first");
     WorkflowExecution execution = Runs.toExecution(WORKFLOW_ID, "");
-    var query = QueryWorkflowRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setExecution(execution);
+    var query =
+        QueryWorkflowRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setExecution(execution);
     query.getQueryBuilder().setQueryType("state");
-    var update = UpdateWorkflowExecutionRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setWorkflowExecution(execution);
+    var update =
+        UpdateWorkflowExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowExecution(execution);
     update.getRequestBuilder().getMetaBuilder().setUpdateId("change");
     update.getRequestBuilder().getInputBuilder().setName("change");
 
-    assertThat(client.call(WorkflowServiceGrpc.getQueryWorkflowMethod(), query.build()).getQueryRejected().getStatus())
+    assertThat(
+            client
+                .call(WorkflowServiceGrpc.getQueryWorkflowMethod(), query.build())
+                .getQueryRejected()
+                .getStatus())
         .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED);
-    assertThatThrownBy(() -> client.call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update.build()))
+    assertThatThrownBy(
+            () ->
+                client.call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update.build()))
         .hasMessageContaining("is paused");
     client.terminateWorkflow(WORKFLOW_ID);
     assertThat(countRuns(client, "ExecutionStatus = 'Terminated'")).isOne();
@@ -114,7 +136,10 @@ class WorkflowPauseTest {
     return client
         .call(
             WorkflowServiceGrpc.getCountWorkflowExecutionsMethod(),
-            CountWorkflowExecutionsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setQuery(query).build())
+            CountWorkflowExecutionsRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setQuery(query)
+                .build())
         .getCount();
   }
 
@@ -122,13 +147,20 @@ class WorkflowPauseTest {
     client.call(
         WorkflowServiceGrpc.getPauseWorkflowExecutionMethod(),
         PauseWorkflowExecutionRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE).setWorkflowId(WORKFLOW_ID).setReason("bad build").setRequestId(requestId).build());
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId(WORKFLOW_ID)
+            .setReason("bad build")
+            .setRequestId(requestId)
+            .build());
   }
 
   private static void unpauseRun(ScenarioClient client, String requestId) {
     client.call(
         WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod(),
         UnpauseWorkflowExecutionRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE).setWorkflowId(WORKFLOW_ID).setRequestId(requestId).build());
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId(WORKFLOW_ID)
+            .setRequestId(requestId)
+            .build());
   }
 }

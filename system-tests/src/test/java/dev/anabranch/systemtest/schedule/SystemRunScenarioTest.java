@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.Message;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.ListBatchFailuresRequest;
 import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.job.BatchFailure;
 import dev.anabranch.protocol.job.JobDefinition;
 import dev.anabranch.protocol.job.JobProgress;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
@@ -116,6 +119,12 @@ final class SystemRunScenarioTest {
     assertThat(client.getHistory("temporal-sys-batch:1", ""))
         .noneMatch(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes);
     assertThat(describeBatch().getFailureOperationCount()).isOne();
+    var failures =
+        ListBatchFailuresRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setJobId("1");
+    BatchFailure failure =
+        client.call(AdminServiceGrpc.getListBatchFailuresMethod(), failures.build()).getFailures(0);
+    assertThat(failure.getExecution().getWorkflowId()).isEqualTo("temporal-sys-batch:1");
+    assertThat(failure.getReason()).contains("is reserved");
   }
 
   @ParameterizedTest

@@ -123,10 +123,12 @@ final class NamespaceOperations {
 
   /** Refuses a setting that a site of an earlier release would ignore. */
   private SettingsUpdate requireSupportedSettings(SettingsUpdate settings) {
-    if ((settings.hasKeepRunsClosed() || settings.hasPreferredSites()) && directory.getFormatVersion() < FormatVersions.VERSION_4) {
+    if ((settings.hasKeepRunsClosed() || settings.hasPreferredSites())
+        && directory.getFormatVersion() < FormatVersions.VERSION_4) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
-          "The setting %s needs format version 4. Upgrade all sites first.".formatted(settings.hasKeepRunsClosed() ? "keep-runs-closed" : "preferred-sites"));
+          "The setting %s needs format version 4. Upgrade all sites first."
+              .formatted(settings.hasKeepRunsClosed() ? "keep-runs-closed" : "preferred-sites"));
     }
     if (settings.hasMaxReplicationLag()
         && directory.getFormatVersion() < FormatVersions.VERSION_4) {

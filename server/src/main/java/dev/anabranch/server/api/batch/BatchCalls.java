@@ -4,10 +4,14 @@ import com.google.protobuf.Message;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.ListBatchFailuresRequest;
+import dev.anabranch.protocol.admin.ListBatchFailuresResponse;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.api.frontend.WorkflowApi;
 import dev.anabranch.server.api.frontend.WorkflowRouter;
+import dev.anabranch.server.api.job.Job;
 import dev.anabranch.server.api.job.JobIntents;
 import dev.anabranch.server.api.job.JobLister;
 import dev.anabranch.server.api.job.JobStep;
@@ -47,6 +51,11 @@ public final class BatchCalls {
           WorkflowMethod.forGrpcMethod(
                   WorkflowServiceGrpc.getDescribeBatchOperationMethod(), CallKind.FORWARDED_READ)
               .withPolicy(_ -> RequestPolicy.JOB_READ);
+  private static final WorkflowMethod<ListBatchFailuresRequest, ListBatchFailuresResponse>
+      LIST_FAILURES =
+          WorkflowMethod.forGrpcMethod(
+                  AdminServiceGrpc.getListBatchFailuresMethod(), CallKind.FORWARDED_READ)
+              .withPolicy(_ -> RequestPolicy.JOB_READ);
 
   private final WorkflowRouter router;
   private final ServerCalls calls;
@@ -64,13 +73,14 @@ public final class BatchCalls {
     endpoint.register(
         STOP,
         (call, _) -> call.makeDecision(decision -> BatchJobs.stopBatch(decision, call.isRetry())));
-    endpoint.register(
-        DESCRIBE,
-        (call, _) ->
-            call.getPartition()
-                .readWorkflow(call.getKey())
-                .thenApply(snapshot -> BatchJobs.loadJob(snapshot.state().getRun()))
-                .thenApply(BatchJobs::describeBatch));
+    endpoint.register(DESCRIBE, (call, _) -> readJob(call).thenApply(BatchJobs::describeBatch));
+    endpoint.register(LIST_FAILURES, (call, _) -> readJob(call).thenApply(BatchJobs::listFailures));
+  }
+
+  private static CompletableFuture<Job> readJob(LeaderCall call) {
+    return call.getPartition()
+        .readWorkflow(call.getKey())
+        .thenApply(snapshot -> BatchJobs.loadJob(snapshot.state().getRun()));
   }
 
   public JobStep createStep(JobIntents intents, NodeRuntime runtime) {
@@ -88,6 +98,14 @@ public final class BatchCalls {
         (request, context) ->
             router.readDescription(
                 DESCRIBE,
+                resolveBatch(request.getNamespace(), request.getJobId()),
+                request,
+                context));
+    api.register(
+        AdminServiceGrpc.getListBatchFailuresMethod(),
+        (request, context) ->
+            router.readDescription(
+                LIST_FAILURES,
                 resolveBatch(request.getNamespace(), request.getJobId()),
                 request,
                 context));

@@ -11,6 +11,7 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.ListBatchFailuresResponse;
 import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.JobDefinition;
 import dev.anabranch.protocol.job.JobProgress;
@@ -174,5 +175,13 @@ public final class BatchJobs {
                         : ""))
             .setQuery(batch.getVisibilityQuery());
     return (info.hasCloseTime() ? response.setCloseTime(info.getCloseTime()) : response).build();
+  }
+
+  static ListBatchFailuresResponse listFailures(Job job) {
+    BatchProgress progress = job.progress().getBatch();
+    return ListBatchFailuresResponse.newBuilder()
+        .addAllFailures(progress.getFailuresList())
+        .setFailedCount(progress.getFailedCount())
+        .build();
   }
 }

@@ -4,13 +4,16 @@ import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_FAILED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Ascii;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.job.BatchFailure;
 import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.BatchProgressOrBuilder;
+import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.api.job.Job;
 import dev.anabranch.server.api.job.JobIntents;
@@ -51,6 +54,11 @@ record BatchStep(
 
   /** A batch with large pages can exceed that count, up to two pages or this size. */
   private static final int MAX_PENDING_BYTES = 1 << 20;
+
+  /** Each step also stores the list of failures twice. */
+  private static final int MAX_FAILURE_LIST_BYTES = 32 << 10;
+
+  private static final int MAX_REASON_LENGTH = 300;
 
   @Override
   public CompletableFuture<?> runStep(Partition partition, WorkflowKey key) {
@@ -147,12 +155,13 @@ record BatchStep(
                                     job,
                                     progress.getPendingTargets(index))
                                 .applyOperation(window)
-                            : completedFuture(TargetCall.Outcome.UNANSWERED))
+                            : completedFuture(
+                                new TargetCall.Result(TargetCall.Outcome.UNANSWERED, "")))
                 .toList())
         .thenApply(outcomes -> countOutcomes(job, outcomes));
   }
 
-  private static BatchProgress countOutcomes(Job job, List<TargetCall.Outcome> outcomes) {
+  private static BatchProgress countOutcomes(Job job, List<TargetCall.Result> outcomes) {
     BatchProgress progress = job.progress().getBatch();
     // Deferred runs must not keep the remaining pages from being read.
     boolean isFull =
@@ -160,12 +169,12 @@ record BatchStep(
             && !progress.getHasReadLastPage();
     BatchProgress.Builder next = progress.toBuilder().clearPendingTargets();
     for (int index = 0; index < outcomes.size(); index++) {
-      TargetCall.Outcome outcome = outcomes.get(index);
+      TargetCall.Outcome outcome = outcomes.get(index).outcome();
       if (outcome == TargetCall.Outcome.COMPLETED) {
         next.setCompletedCount(next.getCompletedCount() + 1);
       } else if (outcome == TargetCall.Outcome.FAILED
           || (outcome == TargetCall.Outcome.DEFERRED && isFull)) {
-        next.setFailedCount(next.getFailedCount() + 1);
+        addFailure(next, progress.getPendingTargets(index), outcomes.get(index).reason());
       } else {
         next.addPendingTargets(progress.getPendingTargets(index));
       }
@@ -175,6 +184,18 @@ record BatchStep(
       next.setState(BATCH_OPERATION_STATE_COMPLETED).clearTotalCount();
     }
     return next.setTotalCount(Math.max(next.getTotalCount(), getProcessedCount(next))).build();
+  }
+
+  private static void addFailure(
+      BatchProgress.Builder progress, BatchTarget target, String reason) {
+    progress.setFailedCount(progress.getFailedCount() + 1);
+    if (progress.getFailuresList().stream().mapToInt(BatchFailure::getSerializedSize).sum()
+        < MAX_FAILURE_LIST_BYTES) {
+      progress
+          .addFailuresBuilder()
+          .setExecution(target.getExecution())
+          .setReason(Ascii.truncate(reason, MAX_REASON_LENGTH, "..."));
+    }
   }
 
   /** The runner repeats a step that has stored no new wake time after a second. */

@@ -36,7 +36,10 @@ record TargetCall(
     UNANSWERED
   }
 
-  CompletableFuture<Outcome> applyOperation(InspectionWindow window) {
+  /** {@code reason} is the message of the call's error, or empty. */
+  record Result(Outcome outcome, String reason) {}
+
+  CompletableFuture<Result> applyOperation(InspectionWindow window) {
     return window
         .runInspection(
             () ->
@@ -46,7 +49,18 @@ record TargetCall(
                     BatchSegment.getDefaultInstance(),
                     target))
         .thenCompose(this::applyToRun)
-        .exceptionally(failure -> classifyFailure(Futures.requireApiException(failure)));
+        .thenApply(
+            outcome ->
+                new Result(
+                    outcome,
+                    outcome == Outcome.DEFERRED
+                        ? "Its start can be stranded at another site."
+                        : ""))
+        .exceptionally(
+            failure -> {
+              ApiException error = Futures.requireApiException(failure);
+              return new Result(classifyFailure(error), error.getStatus().getMessage());
+            });
   }
 
   private CompletableFuture<Outcome> applyToRun(TargetStatus status) {

@@ -1,13 +1,11 @@
 package dev.anabranch.server.api.control;
 
-import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.Runs;
-import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionResponse;
-import dev.anabranch.engine.run.PauseHandler;
-import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionResponse;
 import com.google.protobuf.Message;
 import dev.anabranch.engine.activity.ActivityControlHandler;
+import dev.anabranch.engine.run.PauseHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
@@ -18,13 +16,16 @@ import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * Registers reset, versioning overrides, and the calls that pause and unpause runs, and that pause, unpause, reset and reconfigure activities.
+ * Registers reset, versioning overrides, and the calls that pause and unpause runs, and that pause,
+ * unpause, reset and reconfigure activities.
  */
 public final class ControlCalls {
   private final WorkflowApi workflowApi;
@@ -63,7 +64,10 @@ public final class ControlCalls {
         OverrideHandler::updateOptions);
     registerCall(
         WorkflowServiceGrpc.getPauseWorkflowExecutionMethod(),
-        request -> resolveKey(request.getNamespace(), Runs.toExecution(request.getWorkflowId(), request.getRunId())),
+        request ->
+            resolveKey(
+                request.getNamespace(),
+                Runs.toExecution(request.getWorkflowId(), request.getRunId())),
         (call, request) ->
             call.updateWorkflowOnce(
                 getPauseKey(call, /* isPause= */ true, request.getRequestId()),
@@ -71,7 +75,10 @@ public final class ControlCalls {
                 update -> PauseHandler.pauseRun(update.getDecision(), request)));
     registerCall(
         WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod(),
-        request -> resolveKey(request.getNamespace(), Runs.toExecution(request.getWorkflowId(), request.getRunId())),
+        request ->
+            resolveKey(
+                request.getNamespace(),
+                Runs.toExecution(request.getWorkflowId(), request.getRunId())),
         (call, request) ->
             call.updateWorkflowOnce(
                 getPauseKey(call, /* isPause= */ false, request.getRequestId()),

@@ -1,9 +1,9 @@
 package dev.anabranch.server.api.visibility;
 
-import com.google.common.collect.ImmutableList;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.UnknownKinds;
@@ -30,7 +30,9 @@ final class Filters {
       ImmutableSet.copyOf(EnumSet.complementOf(EnumSet.of(WorkflowExecutionStatus.UNRECOGNIZED)));
 
   private static final ImmutableList<WorkflowExecutionStatus> OPEN_STATUSES =
-      ImmutableList.of(WORKFLOW_EXECUTION_STATUS_RUNNING, WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED);
+      ImmutableList.of(
+          WORKFLOW_EXECUTION_STATUS_RUNNING,
+          WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED);
 
   private Filters() {}
 

@@ -8,7 +8,6 @@ import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.SortOrder;
 import dev.anabranch.server.namespace.attribute.RunField;
 import dev.anabranch.server.namespace.attribute.Terms;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.filter.v1.StartTimeFilter;
 import io.temporal.api.filter.v1.WorkflowExecutionFilter;
 import io.temporal.api.filter.v1.WorkflowTypeFilter;

@@ -1,10 +1,9 @@
 package dev.anabranch.server.leader.matching;
 
-import dev.anabranch.server.namespace.WorkerPresence;
-import com.google.protobuf.BoolValue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
@@ -33,6 +32,7 @@ import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.namespace.TaskQueueLimits;
+import dev.anabranch.server.namespace.WorkerPresence;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
@@ -89,7 +89,8 @@ public final class Matcher {
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
     transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
     transport.register(
-        WorkerPresence.HAS_POLLS, (_, namespaceId) -> completedFuture(BoolValue.of(hasPolls(namespaceId.getValue()))));
+        WorkerPresence.HAS_POLLS,
+        (_, namespaceId) -> completedFuture(BoolValue.of(hasPolls(namespaceId.getValue()))));
     transport.register(MatchingMethods.LIST_QUEUES, (_, request) -> listLocally(request));
     transport.subscribe(MatchingMethods.REPORT_SHUTDOWN, (_, shutdown) -> removeLocally(shutdown));
     transport.subscribe(
@@ -337,7 +338,9 @@ public final class Matcher {
 
   private boolean hasPolls(String namespaceId) {
     return queues.entrySet().stream()
-        .anyMatch(entry -> entry.getKey().namespaceId().equals(namespaceId) && entry.getValue().hasPolls());
+        .anyMatch(
+            entry ->
+                entry.getKey().namespaceId().equals(namespaceId) && entry.getValue().hasPolls());
   }
 
   private void handleFirstPoll(QueueKey key) {

@@ -1,7 +1,5 @@
 package dev.anabranch.server.leader.workflow;
 
-import dev.anabranch.cluster.runtime.MemoryBudget.Reservation;
-import dev.anabranch.engine.run.PauseHandler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
@@ -9,6 +7,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.engine.run.PauseHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
@@ -320,7 +319,8 @@ final class PendingQuery {
     runReservation = partition.chargeQueriedRun(currentRun);
     run = currentRun;
     if (QueryChecks.isRejected(run, request.getQueryRejectCondition())) {
-      QueryRejected rejection = QueryRejected.newBuilder().setStatus(PauseHandler.getVisibleStatus(run)).build();
+      QueryRejected rejection =
+          QueryRejected.newBuilder().setStatus(PauseHandler.getVisibleStatus(run)).build();
       result.complete(QueryWorkflowResponse.newBuilder().setQueryRejected(rejection).build());
       return;
     }

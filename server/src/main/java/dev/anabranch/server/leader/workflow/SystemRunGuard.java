@@ -1,10 +1,10 @@
 package dev.anabranch.server.leader.workflow;
 
-import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
 import com.google.protobuf.Message;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.state.ReservedIds;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;

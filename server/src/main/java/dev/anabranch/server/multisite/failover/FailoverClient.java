@@ -1,13 +1,5 @@
 package dev.anabranch.server.multisite.failover;
 
-import dev.anabranch.protocol.admin.DrainSiteResponse;
-import dev.anabranch.server.namespace.DirectorySnapshot;
-import java.util.List;
-import dev.anabranch.protocol.admin.DrainSiteRequest;
-import dev.anabranch.server.namespace.SiteDrains;
-import dev.anabranch.protocol.namespace.DrainSiteCommand;
-import dev.anabranch.protocol.admin.NamespaceTargets;
-import dev.anabranch.server.namespace.NamespaceEditor;
 import com.google.protobuf.Empty;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
@@ -18,17 +10,25 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
+import dev.anabranch.protocol.admin.DrainSiteRequest;
+import dev.anabranch.protocol.admin.DrainSiteResponse;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
+import dev.anabranch.protocol.admin.NamespaceTargets;
 import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
+import dev.anabranch.protocol.namespace.DrainSiteCommand;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.StartFailoverCommand;
+import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.NamespaceEditor;
+import dev.anabranch.server.namespace.SiteDrains;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -84,7 +84,8 @@ public final class FailoverClient {
   }
 
   /** Sets or clears the drain of a site, and returns the namespaces that have yet to leave it. */
-  public CompletableFuture<DrainSiteResponse> drainSite(DrainSiteRequest request, Supplier<Duration> remainingTime) {
+  public CompletableFuture<DrainSiteResponse> drainSite(
+      DrainSiteRequest request, Supplier<Duration> remainingTime) {
     String site = request.getSite();
     NamespaceEditor.checkKnownSite(context.topology().getSites(), site);
     var command = DrainSiteCommand.newBuilder().setSite(site).setDrained(!request.getUndrain());
@@ -96,7 +97,10 @@ public final class FailoverClient {
                 Futures.collectAll(
                     directory.listLiveNamespaces().stream()
                         .filter(_ -> command.getDrained())
-                        .filter(namespace -> namespace.getActiveSite().equals(site) || namespace.getPendingFailover().getTargetSite().equals(site))
+                        .filter(
+                            namespace ->
+                                namespace.getActiveSite().equals(site)
+                                    || namespace.getPendingFailover().getTargetSite().equals(site))
                         .map(namespace -> rankTargets(directory, namespace))
                         .toList()))
         .thenApply(targets -> DrainSiteResponse.newBuilder().addAllNamespaces(targets).build());
@@ -105,16 +109,22 @@ public final class FailoverClient {
   /** Returns the sites of {@code namespace} that no failover chooses. */
   public List<String> listDrainedSites(NamespaceRecord namespace) {
     DirectorySnapshot directory = context.cache().getSnapshot();
-    return namespace.getSitesList().stream().filter(site -> directory.getSite(site).getDrained()).toList();
+    return namespace.getSitesList().stream()
+        .filter(site -> directory.getSite(site).getDrained())
+        .toList();
   }
 
-  private CompletableFuture<NamespaceTargets> rankTargets(DirectorySnapshot directory, NamespaceRecord namespace) {
+  private CompletableFuture<NamespaceTargets> rankTargets(
+      DirectorySnapshot directory, NamespaceRecord namespace) {
     List<String> sites = SiteDrains.listTargets(directory, namespace);
     return new SitePreference(context)
         .createOrder(namespace.getId(), sites)
         .thenApply(
             order ->
-                NamespaceTargets.newBuilder().setNamespace(namespace.getName()).addAllTargetSites(sites.stream().sorted(order).toList()).build());
+                NamespaceTargets.newBuilder()
+                    .setNamespace(namespace.getName())
+                    .addAllTargetSites(sites.stream().sorted(order).toList())
+                    .build());
   }
 
   /** Makes the local site active without a lease, unless a global leader answers within 3 s. */

@@ -1,6 +1,5 @@
 package dev.anabranch.server.multisite.failover;
 
-import dev.anabranch.server.namespace.SiteDrains;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
@@ -12,7 +11,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
-import dev.anabranch.server.namespace.NamespaceSites;
+import dev.anabranch.server.namespace.SiteDrains;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -358,7 +357,9 @@ final class FailoverCoordinator {
   }
 
   private List<String> listHealthyStandbys(NamespaceRecord namespace) {
-    return SiteDrains.listTargets(writer.getStaged(), namespace).stream().filter(monitor::isHealthy).toList();
+    return SiteDrains.listTargets(writer.getStaged(), namespace).stream()
+        .filter(monitor::isHealthy)
+        .toList();
   }
 
   /** The condition that the lease of {@code site} ended at least {@code delayMillis} ago. */

@@ -1,6 +1,5 @@
 package dev.anabranch.server.multisite.failover;
 
-import dev.anabranch.server.namespace.SiteDrains;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_FORCED;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
@@ -16,6 +15,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.StartFailoverCommand;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.NamespaceSites;
+import dev.anabranch.server.namespace.SiteDrains;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

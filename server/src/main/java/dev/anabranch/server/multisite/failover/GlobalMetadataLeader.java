@@ -1,6 +1,5 @@
 package dev.anabranch.server.multisite.failover;
 
-import dev.anabranch.server.namespace.SiteDrains;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -16,6 +15,7 @@ import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.NamespaceEditor;
+import dev.anabranch.server.namespace.SiteDrains;
 import dev.anabranch.server.namespace.SurvivorDeclarations;
 import dev.anabranch.server.namespace.TaskQueueEditor;
 import dev.anabranch.server.namespace.WorkerDeploymentEditor;
@@ -187,7 +187,10 @@ final class GlobalMetadataLeader implements GroupLeader {
                       command.getChangeWorkerDeployment(),
                       context.runtime().getClock().getWallClockMillis()));
       case DRAIN_SITE ->
-          stageChange(change -> SiteDrains.applyCommand(change, command.getDrainSite(), context.topology().getSites()));
+          stageChange(
+              change ->
+                  SiteDrains.applyCommand(
+                      change, command.getDrainSite(), context.topology().getSites()));
       case UPDATE_TASK_QUEUE ->
           stageChange(
               change ->

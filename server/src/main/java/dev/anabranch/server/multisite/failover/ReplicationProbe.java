@@ -112,7 +112,8 @@ final class ReplicationProbe {
 
   /**
    * Returns those of {@code sites} at which no partition reports that it awaits a snapshot. Sites
-   * with more partitions that answer and have caught up come first. Among those that are current, {@link SitePreference} decides, and then the number of log entries.
+   * with more partitions that answer and have caught up come first. Among those that are current,
+   * {@link SitePreference} decides, and then the number of log entries.
    */
   CompletableFuture<List<String>> rankEligibleSites(String namespaceId, List<String> sites) {
     return Futures.collectAll(
@@ -122,7 +123,8 @@ final class ReplicationProbe {
         .thenCombine(preference.createOrder(namespaceId, sites), ReplicationProbe::rankSites);
   }
 
-  private static List<String> rankSites(List<SiteProgress> measurements, Comparator<String> preference) {
+  private static List<String> rankSites(
+      List<SiteProgress> measurements, Comparator<String> preference) {
     long maxEntryCount = measurements.stream().mapToLong(SiteProgress::entryCount).max().orElse(0);
     long minCurrentCount = maxEntryCount - MAX_CURRENT_LAG_ENTRY_COUNT;
     return measurements.stream()
@@ -170,10 +172,12 @@ final class ReplicationProbe {
 
   /** Returns those of {@code sites} at which every partition answers and has caught up. */
   CompletableFuture<List<String>> listCompleteSites(String namespaceId, List<String> sites) {
-    return measureCompleteSites(namespaceId, sites).thenApply(measurements -> rankSites(measurements, (_, _) -> 0));
+    return measureCompleteSites(namespaceId, sites)
+        .thenApply(measurements -> rankSites(measurements, (_, _) -> 0));
   }
 
-  private CompletableFuture<List<SiteProgress>> measureCompleteSites(String namespaceId, List<String> sites) {
+  private CompletableFuture<List<SiteProgress>> measureCompleteSites(
+      String namespaceId, List<String> sites) {
     return Futures.collectAll(sites.stream().map(site -> measureTarget(namespaceId, site)).toList())
         .thenApply(
             measurements ->
