@@ -5,7 +5,8 @@
 # docs/configuration.md describes the keys, and docs/deployment.md the set-up.
 deployment: production
 data-directory: /var/lib/anabranch
-partitions: 128
+# Never changes. With 512, a site can grow to 100 nodes.
+partitions: 512
 replicas: 3
 
 listen:

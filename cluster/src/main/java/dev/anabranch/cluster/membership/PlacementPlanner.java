@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.membership;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import dev.anabranch.protocol.membership.Member;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * replica stays on an inactive member until an active one can take it, so a group never shrinks.
  */
 final class PlacementPlanner {
-  private final List<String> activeNodes;
+  private final ImmutableSet<String> activeNodes;
   private final Map<String, String> zonesByNode = new HashMap<>();
   private final Multiset<String> replicaCounts = HashMultiset.create();
 
@@ -34,7 +36,7 @@ final class PlacementPlanner {
         members.stream()
             .filter(member -> member.getState() == MemberState.MEMBER_STATE_ACTIVE)
             .map(Member::getName)
-            .toList();
+            .collect(ImmutableSet.toImmutableSet());
     for (Member member : members) {
       // A node without a zone is a zone of its own.
       zonesByNode.put(
@@ -87,9 +89,12 @@ final class PlacementPlanner {
       nodes.add(candidate);
       replicaCounts.add(candidate);
     }
-    replaceNodes(nodes, tieBreaker, (node, _) -> !activeNodes.contains(node));
+    replaceNodes(nodes, tieBreaker, node -> !activeNodes.contains(node), (_, _) -> true);
     replaceNodes(
-        nodes, tieBreaker, (node, candidate) -> compareZoneSharing(nodes, node, candidate) < 0);
+        nodes,
+        tieBreaker,
+        node -> countZoneSharers(nodes, node, node) > 0,
+        (node, candidate) -> compareZoneSharing(nodes, node, candidate) < 0);
   }
 
   private void moveDistinctZonesFirst(List<String> nodes) {
@@ -113,11 +118,16 @@ final class PlacementPlanner {
             replaceNodes(
                 nodes,
                 createTieBreaker(index),
+                node -> activeNodes.stream().anyMatch(other -> hasFewerReplicas(other, node)),
                 (node, candidate) ->
                     compareZoneSharing(nodes, node, candidate) <= 0
-                        && replicaCounts.count(candidate) + 1 < replicaCounts.count(node));
+                        && hasFewerReplicas(candidate, node));
       }
     }
+  }
+
+  private boolean hasFewerReplicas(String candidate, String node) {
+    return replicaCounts.count(candidate) + 1 < replicaCounts.count(node);
   }
 
   private void balanceLeaders(List<List<String>> groups) {
@@ -142,15 +152,17 @@ final class PlacementPlanner {
 
   /**
    * Replaces each node by its best candidate, if {@code isImprovement}. Returns whether any moved.
+   * {@code mayImprove} is a necessary condition that spares the search among all nodes.
    */
   private boolean replaceNodes(
       List<String> nodes,
       Comparator<String> tieBreaker,
+      Predicate<String> mayImprove,
       BiPredicate<String, String> isImprovement) {
     boolean moved = false;
     for (int index = nodes.size() - 1; index >= 0; index--) {
       String node = nodes.get(index);
-      String candidate = findCandidate(nodes, node, tieBreaker);
+      String candidate = mayImprove.test(node) ? findCandidate(nodes, node, tieBreaker) : null;
       if (candidate != null && isImprovement.test(node, candidate)) {
         nodes.set(index, candidate);
         replicaCounts.remove(node);
@@ -182,8 +194,12 @@ final class PlacementPlanner {
   private long countZoneSharers(
       List<String> nodes, @Nullable String replacedNode, String candidate) {
     String zone = zonesByNode.get(candidate);
-    return nodes.stream()
-        .filter(node -> !node.equals(replacedNode) && Objects.equals(zonesByNode.get(node), zone))
-        .count();
+    int sharerCount = 0;
+    for (String node : nodes) {
+      if (!node.equals(replacedNode) && Objects.equals(zonesByNode.get(node), zone)) {
+        sharerCount++;
+      }
+    }
+    return sharerCount;
   }
 }

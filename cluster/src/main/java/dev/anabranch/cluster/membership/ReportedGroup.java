@@ -19,7 +19,13 @@ record ReportedGroup(GroupId group, NodeId reporter, GroupReport report) {
   }
 
   boolean hasVoter(NodeId node) {
-    return report.getVotersList().contains(WireNames.encodeNode(node));
+    // The controller calls this for every group in every heartbeat.
+    for (NodeName voter : report.getVotersList()) {
+      if (voter.getName().equals(node.name()) && voter.getSite().equals(node.site())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isLagging(NodeId node) {
