@@ -25,12 +25,16 @@ final class AdaptiveRateLimit {
   /** The limit is removed after this time without a refusal or a delay above the target. */
   private static final double ACTIVE_SECONDS = 3;
 
+  /** A delay below twice the target must last this long, so that one pause refuses no call. */
+  private static final double MIN_DELAYED_SECONDS = 1;
+
   private static final double NANOS_PER_SECOND = 1e9;
 
   private long updateNanos;
   private double admittedPerSecond;
   private double tokenCount = MIN_CALLS_PER_SECOND;
   private double remainingActiveSeconds;
+  private double delayedSeconds;
 
   AdaptiveRateLimit(long nowNanos) {
     updateNanos = nowNanos;
@@ -49,8 +53,12 @@ final class AdaptiveRateLimit {
         Math.max(BURST_SECONDS, ACTIVE_SECONDS * (1 - delayMillis / MAX_BURST_DELAY_MILLIS));
     double burstCount = Math.max(MIN_CALLS_PER_SECOND, limit * burstSeconds);
     tokenCount = Math.min(burstCount, tokenCount + limit * elapsedSeconds);
+    delayedSeconds = delayMillis > TARGET_DELAY_MILLIS ? delayedSeconds + elapsedSeconds : 0;
+    boolean hasStandingQueue =
+        delayMillis >= 2 * TARGET_DELAY_MILLIS
+            || (delayMillis > TARGET_DELAY_MILLIS && (remainingActiveSeconds > 0 || delayedSeconds >= MIN_DELAYED_SECONDS));
     remainingActiveSeconds =
-        delayMillis > TARGET_DELAY_MILLIS
+        hasStandingQueue
             ? ACTIVE_SECONDS
             : remainingActiveSeconds - elapsedSeconds;
     if (remainingActiveSeconds > 0) {

@@ -48,6 +48,15 @@ class AdaptiveRateLimitTest {
     assertThat(refusedCount).isZero();
   }
 
+  @Test
+  void refusesNothingForAShortDelay() {
+    for (int millis = 0; millis < 5_000; millis++) {
+      double delayMillis = millis / 500 == 6 ? 400 : 150;
+
+      assertThat(limit.tryAdmitCall(delayMillis, TimeUnit.MILLISECONDS.toNanos(millis))).isTrue();
+    }
+  }
+
   private Outcome offerLoad(int callsPerSecond, int seconds) {
     int servedCount = 0;
     int refusedCount = 0;
