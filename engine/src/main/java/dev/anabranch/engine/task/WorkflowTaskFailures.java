@@ -67,13 +67,20 @@ public final class WorkflowTaskFailures {
                 .setStartedEventId(task.getStartedEventId()));
   }
 
-  /** Ends the task with {@code outcome}, a Failed or TimedOut event, and schedules a retry. */
+  /**
+   * Ends the task with {@code outcome}, a Failed or TimedOut event, and schedules a retry. After a
+   * failover that is a first attempt, because updates and queries are refused from the third on.
+   */
   static void retryTask(Decision decision, HistoryEvent.Builder outcome) {
     boolean isQueryTask = WorkflowTaskScheduler.isQueryTask(decision.getRun());
+    boolean spansFailover =
+        Runs.hasStartedTask(decision.getRun())
+            && decision.getRun().getWorkflowTask().getStartTransitionId().getFailoverVersion()
+                < decision.getFailoverVersion();
     boolean hasNewEvents = endTask(decision, outcome);
     // A query that still waits asks for another task itself.
     if (hasNewEvents || !isQueryTask) {
-      WorkflowTaskScheduler.scheduleRetry(decision, hasNewEvents);
+      WorkflowTaskScheduler.scheduleRetry(decision, hasNewEvents || spansFailover);
     }
   }
 

@@ -70,10 +70,10 @@ public final class WorkflowTaskScheduler {
     }
   }
 
-  /** Schedules the task that follows a failure. New events restart the attempt count. */
-  static void scheduleRetry(Decision decision, boolean hasNewEvents) {
+  /** Schedules the task that follows a failure. */
+  static void scheduleRetry(Decision decision, boolean isFirstAttempt) {
     int failureCount = decision.getRun().getTaskFailureCount();
-    if (hasNewEvents || failureCount == 0) {
+    if (isFirstAttempt || failureCount == 0) {
       scheduleTask(decision);
     } else {
       scheduleTransientTask(decision, failureCount + 1);

@@ -56,11 +56,10 @@ final class AdaptiveRateLimit {
     delayedSeconds = delayMillis > TARGET_DELAY_MILLIS ? delayedSeconds + elapsedSeconds : 0;
     boolean hasStandingQueue =
         delayMillis >= 2 * TARGET_DELAY_MILLIS
-            || (delayMillis > TARGET_DELAY_MILLIS && (remainingActiveSeconds > 0 || delayedSeconds >= MIN_DELAYED_SECONDS));
+            || (delayMillis > TARGET_DELAY_MILLIS
+                && (remainingActiveSeconds > 0 || delayedSeconds >= MIN_DELAYED_SECONDS));
     remainingActiveSeconds =
-        hasStandingQueue
-            ? ACTIVE_SECONDS
-            : remainingActiveSeconds - elapsedSeconds;
+        hasStandingQueue ? ACTIVE_SECONDS : remainingActiveSeconds - elapsedSeconds;
     if (remainingActiveSeconds > 0) {
       if (tokenCount < 1) {
         remainingActiveSeconds = ACTIVE_SECONDS;

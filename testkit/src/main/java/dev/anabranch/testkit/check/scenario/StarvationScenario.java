@@ -58,6 +58,7 @@ public record StarvationScenario(Duration duration, int stepsPerSecond, int poll
             WAKE_INTERVAL_SECONDS * stepsPerSecond,
             pollerCount)) {
       load.startSignals(stepsPerSecond);
+      load.takeStepLatencyMicros();
       var meter = new Meter(run, site, load, new TreeSet<>());
       meter.measureRate("warm-up", WARM_UP_TIME);
       int threadCount = THREADS_PER_CORE * Runtime.getRuntime().availableProcessors();
