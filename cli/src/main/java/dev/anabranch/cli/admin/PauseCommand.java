@@ -39,7 +39,7 @@ abstract class PauseCommand implements Callable<Integer> {
   private static final String IDENTITY = "anabranch-cli";
 
   @ArgGroup(multiplicity = "1")
-  private Target target;
+  private Target target = new Target();
 
   @Option(names = "--reason", paramLabel = "TEXT", description = "Kept in the history.")
   private String reason = "";

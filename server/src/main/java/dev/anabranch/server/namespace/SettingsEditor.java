@@ -49,6 +49,48 @@ final class SettingsEditor {
     if (update.hasKeepRunsClosed()) {
       updated.setKeepRunsClosed(update.getKeepRunsClosed());
     }
+    applyFailoverUpdate(updated, update);
+    if (update.hasSalvageByInputActivityTypes()) {
+      updated
+          .clearSalvageByInputActivityTypes()
+          .addAllSalvageByInputActivityTypes(
+              validateActivityTypes(update.getSalvageByInputActivityTypes()));
+    }
+    if (update.hasMultiSiteActivityTypes()) {
+      updated
+          .clearMultiSiteActivityTypes()
+          .addAllMultiSiteActivityTypes(validateActivityTypes(update.getMultiSiteActivityTypes()));
+    }
+    if (update.getDurability() == Durability.UNRECOGNIZED) {
+      throw Errors.createInvalidArgument("Unknown durability: %d.", update.getDurabilityValue());
+    }
+    if (update.hasDurability()) {
+      updated.setDurability(update.getDurability());
+    }
+    update.getRemovedSearchAttributesList().forEach(updated::removeCustomSearchAttributes);
+    update
+        .getAddedSearchAttributesMap()
+        .forEach((name, type) -> addSearchAttribute(updated, name, type));
+    NamespaceSettings result = updated.build();
+    // WorkerDeploymentEditor and TaskQueueEditor have their own limits for these fields.
+    int byteCount =
+        updated
+            .clearWorkerDeployments()
+            .clearTaskRouting()
+            .clearActivityQueues()
+            .clearWorkflowQueues()
+            .build()
+            .getSerializedSize();
+    if (byteCount > MAX_SETTINGS_BYTES) {
+      throw Errors.createInvalidArgument(
+          "The namespace's settings have %d bytes; the limit is %d.",
+          byteCount, MAX_SETTINGS_BYTES);
+    }
+    return result;
+  }
+
+  private static void applyFailoverUpdate(
+      NamespaceSettings.Builder updated, SettingsUpdate update) {
     if (update.hasPreferredSites()) {
       updated
           .clearPreferredSites()
@@ -83,36 +125,6 @@ final class SettingsEditor {
           Durations.fromDays(1));
       updated.setMaxReplicationLag(update.getMaxReplicationLag());
     }
-    if (update.hasSalvageByInputActivityTypes()) {
-      updated
-          .clearSalvageByInputActivityTypes()
-          .addAllSalvageByInputActivityTypes(
-              validateActivityTypes(update.getSalvageByInputActivityTypes()));
-    }
-    if (update.hasMultiSiteActivityTypes()) {
-      updated
-          .clearMultiSiteActivityTypes()
-          .addAllMultiSiteActivityTypes(validateActivityTypes(update.getMultiSiteActivityTypes()));
-    }
-    if (update.getDurability() == Durability.UNRECOGNIZED) {
-      throw Errors.createInvalidArgument("Unknown durability: %d.", update.getDurabilityValue());
-    }
-    if (update.hasDurability()) {
-      updated.setDurability(update.getDurability());
-    }
-    update.getRemovedSearchAttributesList().forEach(updated::removeCustomSearchAttributes);
-    update
-        .getAddedSearchAttributesMap()
-        .forEach((name, type) -> addSearchAttribute(updated, name, type));
-    NamespaceSettings result = updated.build();
-    // WorkerDeploymentEditor has its own limit for these two fields.
-    int byteCount = updated.clearWorkerDeployments().clearTaskRouting().build().getSerializedSize();
-    if (byteCount > MAX_SETTINGS_BYTES) {
-      throw Errors.createInvalidArgument(
-          "The namespace's settings have %d bytes; the limit is %d.",
-          byteCount, MAX_SETTINGS_BYTES);
-    }
-    return result;
   }
 
   private static List<String> validateActivityTypes(ActivityTypeList types) {

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ListTaskQueuesRequest;
 import dev.anabranch.protocol.admin.TaskQueueSummary;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
@@ -164,6 +165,23 @@ class FairnessKeyTest extends QueueFixture {
     }
 
     assertThat(updateConfig(createUpdate())).isEqualTo(config);
+  }
+
+  @Test
+  void largeQueueSettingsDoNotBlockAnUpdateOfTheNamespace() {
+    for (String queueName : List.of("first", "second", "third")) {
+      var update = createUpdate().setTaskQueue(queueName);
+      IntStream.range(0, 1_000)
+          .forEach(index -> update.putSetFairnessWeightOverrides("k".repeat(60) + index, 1));
+      updateConfig(update);
+    }
+    var request = UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request.getSettingsBuilder().setDescription("freight");
+
+    var namespace =
+        worker.getClient().call(AdminServiceGrpc.getUpdateNamespaceMethod(), request.build());
+
+    assertThat(namespace.getSettings().getActivityQueuesMap()).hasSize(3);
   }
 
   @Test

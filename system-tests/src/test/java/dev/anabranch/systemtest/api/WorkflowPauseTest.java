@@ -10,6 +10,7 @@ import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
@@ -87,6 +88,23 @@ class WorkflowPauseTest {
     assertThat(response.hasWorkflowTask()).isFalse();
     unpauseRun(client, "second");
     assertThat(worker.pollActivity().getActivityId()).isEqualTo("charge");
+  }
+
+  @Test
+  void runThatTriedToCloseStaysPausedAndAcceptsSignals() {
+    client.startWorkflow(WORKFLOW_ID);
+    var completion = worker.createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE));
+    completion
+        .addCommandsBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
+        .getContinueAsNewWorkflowExecutionCommandAttributesBuilder();
+    pauseRun(client, "first");
+
+    assertThatThrownBy(() -> worker.completeTask(completion))
+        .hasMessageContaining("UnhandledCommand");
+
+    client.signalWorkflow(WORKFLOW_ID, "arrived");
+    assertThat(countRuns(client, "ExecutionStatus = 'Paused'")).isOne();
   }
 
   @Test

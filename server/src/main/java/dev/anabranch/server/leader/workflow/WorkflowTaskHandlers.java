@@ -87,13 +87,12 @@ final class WorkflowTaskHandlers {
       WorkflowTransaction update,
       TaskToken token,
       RespondWorkflowTaskCompletedRequest request) {
-    call.getTaskStarter().getClaims().requireOpen(call.getCallId());
-    if (call.getTaskStarter()
-        .getCachePolicy()
-        .canHaveFetchedOtherBranch(token, update.getDecision())) {
+    TaskStarter starter = call.getTaskStarter();
+    starter.getClaims().requireOpen(call.getCallId());
+    if (starter.getCachePolicy().canHaveFetchedOtherBranch(token, update.getDecision())) {
       return repeatTask(call, update, token);
     }
-    call.getTaskStarter().getMissPredictor().recordTaskCompletion(call.getKey());
+    starter.getMissPredictor().recordTaskCompletion(call.getKey());
     if (cancelsActivity(request)) {
       update.salvageWaitingSteps();
     }
@@ -149,7 +148,6 @@ final class WorkflowTaskHandlers {
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());
     }
-    TaskStarter starter = call.getTaskStarter();
     // A worker that is running a local activity has the run, and fetches nothing.
     var nextTask =
         request.getForceCreateNewWorkflowTask()
