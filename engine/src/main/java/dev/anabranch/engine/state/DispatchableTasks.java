@@ -23,6 +23,15 @@ public final class DispatchableTasks {
    * @param failoverVersion the current version. A sticky queue of an earlier one is not used.
    */
   public static List<DispatchableTask> getTasks(WorkflowState state, long failoverVersion) {
+    return getTasks(state, failoverVersion, state.getRun().getActivitiesList());
+  }
+
+  /**
+   * Returns the workflow task, if any, and the tasks of those {@code activities} of the run that
+   * have one.
+   */
+  public static List<DispatchableTask> getTasks(
+      WorkflowState state, long failoverVersion, List<PendingActivity> activities) {
     if (PauseHandler.forbidsDispatch(state)) {
       return List.of();
     }
@@ -42,7 +51,7 @@ public final class DispatchableTasks {
               run.getStart().getPriority(),
               task.getScheduledTimeMillis()));
     }
-    for (PendingActivity activity : run.getActivitiesList()) {
+    for (PendingActivity activity : activities) {
       if (Activities.isDispatchable(activity)) {
         tasks.add(
             new DispatchableTask(
@@ -58,6 +67,39 @@ public final class DispatchableTasks {
       }
     }
     return tasks;
+  }
+
+  /**
+   * Returns the tasks of {@code state} at the version of its tip, of which those that {@code other}
+   * has too can be omitted. A change of one of many activities thus creates few tasks.
+   */
+  @SuppressWarnings("ReferenceEquality") // A fold keeps the instances that it does not change.
+  public static List<DispatchableTask> getChangedTasks(WorkflowState state, WorkflowState other) {
+    RunState run = state.getRun();
+    RunState otherRun = other.getRun();
+    long version = state.getTipId().getFailoverVersion();
+    if (run.getActivitiesCount() <= 1
+        || PauseHandler.forbidsDispatch(other)
+        || !VersionRouter.getDirective(run).equals(VersionRouter.getDirective(otherRun))
+        || !run.getStart().getPriority().equals(otherRun.getStart().getPriority())) {
+      return getTasks(state, version);
+    }
+    List<PendingActivity> changed = new ArrayList<>();
+    List<PendingActivity> others = otherRun.getActivitiesList();
+    int otherIndex = 0;
+    for (PendingActivity activity : run.getActivitiesList()) {
+      while (otherIndex < others.size()
+          && others.get(otherIndex) != activity
+          && others.get(otherIndex).getScheduledEventId() < activity.getScheduledEventId()) {
+        otherIndex++;
+      }
+      if (otherIndex < others.size() && others.get(otherIndex) == activity) {
+        otherIndex++;
+      } else {
+        changed.add(activity);
+      }
+    }
+    return getTasks(state, version, changed);
   }
 
   /** Returns the run's sticky queue if it is valid under {@code failoverVersion}, or "". */

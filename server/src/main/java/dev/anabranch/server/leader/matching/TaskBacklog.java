@@ -105,8 +105,10 @@ public final class TaskBacklog implements StateListener {
 
   @Override
   public void handleStateChange(StateChange change, KeyValueWriter writer) {
-    List<DispatchableTask> oldTasks = listTasks(change.before());
-    List<DispatchableTask> newTasks = listTasks(change.after());
+    List<DispatchableTask> oldTasks =
+        DispatchableTasks.getChangedTasks(change.before(), change.after());
+    List<DispatchableTask> newTasks =
+        DispatchableTasks.getChangedTasks(change.after(), change.before());
     if (oldTasks.equals(newTasks)) {
       return;
     }

@@ -3,6 +3,7 @@ package dev.anabranch.server.leader.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.activity.ActivityPollResponses;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.activity.MultiSiteSteps;
@@ -20,6 +21,7 @@ import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.leader.matching.AttemptSlots;
@@ -51,6 +53,9 @@ import org.jspecify.annotations.Nullable;
  * start has committed under the lease (R1, R4).
  */
 final class TaskStarter {
+  /** Bounds the work of each decision of a workflow with many pending activities. */
+  private static final int MAX_DIRECT_START_COUNT = 128;
+
   private final Partition partition;
   private final Matcher matcher;
   private final AttemptSlots slots;
@@ -201,9 +206,15 @@ final class TaskStarter {
   private CompletableFuture<StartedTask> startPermittedTask(
       WorkflowTransaction update, TaskHint hint, Poller poller) {
     QueueId queue = poller.getQueue();
+    Decision decision = update.getDecision();
+    PendingActivity activity =
+        Activities.findActivity(decision.getRun(), hint.getScheduledEventId());
     DispatchableTask task =
         Runs.findFirst(
-            listTasks(update),
+            DispatchableTasks.getTasks(
+                decision.getState(),
+                decision.getFailoverVersion(),
+                activity == null ? List.of() : List.of(activity)),
             candidate ->
                 candidate.type() == queue.getType()
                     && candidate.scheduledEventId() == hint.getScheduledEventId()
@@ -333,13 +344,32 @@ final class TaskStarter {
     return startId.getFailoverVersion() == decision.getFailoverVersion();
   }
 
+  /** Returns the tasks that can start for an idle poll. The others start from the backlog. */
   private static List<DispatchableTask> listTasks(WorkflowTransaction update) {
     Decision decision = update.getDecision();
+    List<PendingActivity> activities = decision.getRun().getActivitiesList();
+    if (activities.size() > MAX_DIRECT_START_COUNT) {
+      activities = selectFirstActivities(activities);
+    }
     List<DispatchableTask> tasks =
         new ArrayList<>(
-            DispatchableTasks.getTasks(decision.getState(), decision.getFailoverVersion()));
+            DispatchableTasks.getTasks(
+                decision.getState(), decision.getFailoverVersion(), activities));
     tasks.sort(Comparator.comparingInt(TaskBacklog::getPriority));
     return tasks;
+  }
+
+  /** Keeps each activity with a priority of its own, because it can precede the first ones. */
+  private static List<PendingActivity> selectFirstActivities(List<PendingActivity> activities) {
+    List<PendingActivity> selected = new ArrayList<>();
+    for (PendingActivity activity : activities) {
+      if (Activities.isDispatchable(activity)
+          && (selected.size() < MAX_DIRECT_START_COUNT
+              || activity.getAttributes().getPriority().getPriorityKey() != 0)) {
+        selected.add(activity);
+      }
+    }
+    return selected;
   }
 
   /** Returns the queue to which {@code task} goes first. */
