@@ -1,5 +1,6 @@
 package dev.anabranch.simulator;
 
+import dev.anabranch.server.partition.context.PackingOptions;
 import static dev.anabranch.simulator.WeightedChoice.drawUniformly;
 
 import com.google.protobuf.util.Durations;
@@ -15,6 +16,10 @@ import java.util.random.RandomGenerator;
 
 /** Draws the shape of a deployment. Small limits make rare paths common, such as a cold load. */
 final class DeploymentGenerator {
+  /** With the small values, the short histories of a simulation fill several blocks. */
+  private static final List<PackingOptions> PACKING_OPTIONS =
+      List.of(PackingOptions.DEFAULTS, new PackingOptions(1, 1), new PackingOptions(1 << 10, 2));
+
   /** Sites of one node are cheap, and exercise the protocols between sites as larger ones do. */
   private static final List<Integer> NODE_COUNTS = List.of(1, 1, 1, 1, 1, 3, 3, 3, 3, 4);
 
@@ -26,13 +31,13 @@ final class DeploymentGenerator {
 
   private DeploymentGenerator() {}
 
-  static ScenarioOptions generateOptions(RandomGenerator random) {
+  static ScenarioOptions generateOptions(long seed, RandomGenerator random) {
     ScenarioOptions options =
         ScenarioOptions.DEFAULT
             .withNodesPerSite(drawUniformly(random, NODE_COUNTS))
             .withPartitionCount(random.nextInt(1, 4))
             .withConsensus(generateConsensusOptions(random))
-            .withPartition(generatePartitionOptions(random))
+            .withPartition(generatePartitionOptions(seed, random))
             .withConfigValue("membership.dead-node-timeout", random.nextBoolean() ? "8s" : "5m")
             .withConfigValue("reconciliation.rebuild-from-checkpoints", random.nextInt(4) > 0)
             .withConfigValue(LOG_LIMIT_KEY, random.nextInt(5) == 0 ? SMALL_LOG_LIMIT : "1GiB")
@@ -67,10 +72,11 @@ final class DeploymentGenerator {
         segmentBytes, (long) segmentBytes * random.nextInt(2, 10), 1 << 20, false);
   }
 
-  private static PartitionOptions generatePartitionOptions(RandomGenerator random) {
+  private static PartitionOptions generatePartitionOptions(long seed, RandomGenerator random) {
     return new PartitionOptions(
         drawUniformly(random, List.of(0, 16 << 10, 64 << 20)),
         drawUniformly(random, List.of(0, 32 << 10, 64 << 20)),
+PACKING_OPTIONS.get(Math.floorMod(seed, PACKING_OPTIONS.size())),
         drawUniformly(random, List.of(256, 2 << 10, 64 << 10)),
         drawUniformly(random, List.of(2, 1024)),
         true,

@@ -1,5 +1,6 @@
 package dev.anabranch.simulator;
 
+import dev.anabranch.cluster.storage.KeyParser;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -84,12 +85,14 @@ record SnapshotSourceLoss(Scenario scenario, List<SimulatedSite> survivors, Cove
           .scan(
               new byte[] {0},
               new byte[] {-1},
-              (key, value) -> {
-                if (PartitionRows.isInTable(key, PartitionTable.TRANSITION)) {
-                  storedWorkflowIds.add(
-                      PartitionRows.parseRow(Transition.parser(), ByteString.copyFrom(value))
-                          .getWorkflowId());
-                }
+              (key, _) -> {
+                if (PartitionRows.isInTable(key, PartitionTable.TRANSITION)
+|| PartitionRows.isInTable(key, PartitionTable.HISTORY_BLOCK)) {
+KeyParser fields = PartitionRows.parseKey(key);
+fields.readString();
+fields.readInt();
+storedWorkflowIds.add(fields.readString());
+}
                 return true;
               });
     }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader;
 
+import dev.anabranch.server.partition.store.PageAllocator;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -35,7 +36,7 @@ public final class PartitionLeader implements GroupLeader {
 
   private record StoredState(
       Map<String, Long> timerWatermarks,
-      Multimap<WorkflowKey, Integer> unsealedSlots,
+      Multimap<WorkflowKey, Integer> unsealedSlots, PageAllocator allocator,
       long lastRollbackSequence) {}
 
   private PartitionLeader(
@@ -51,7 +52,7 @@ public final class PartitionLeader implements GroupLeader {
             context,
             replication.getServices(),
             stored.timerWatermarks(),
-            stored.unsealedSlots());
+            stored.unsealedSlots(), stored.allocator());
     reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());
     retention =
         new PartitionRetention(
@@ -82,7 +83,7 @@ public final class PartitionLeader implements GroupLeader {
             reader ->
                 new StoredState(
                     TimerIndex.readWatermarks(reader),
-                    UnsealedSlots.readSlots(reader),
+                    UnsealedSlots.readSlots(reader), PageAllocator.readBitmaps(reader),
                     PartitionReconciliation.readLastRollbackSequence(reader)));
     return PartitionReplication.open(session, replicationContext, epochs)
         .thenCombine(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.server.partition.packing.RemovableDetails;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -22,8 +23,7 @@ import java.util.stream.Stream;
  * and the details then stay until their run is deleted.
  */
 public final class HeartbeatDetails {
-  /** Smaller details take about as much space as the rest of their transition. */
-  static final int MIN_TRACKED_BYTES = 256;
+  static final int MIN_TRACKED_BYTES = RemovableDetails.MIN_BYTES;
 
   private HeartbeatDetails() {}
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
@@ -44,7 +45,7 @@ public final class LateSignals {
   private LateSignals() {}
 
   public static ListLateSignalsResponse readPage(
-      KeyValueReader reader, ListLateSignalsRequest request) {
+      GroupReader reader, ListLateSignalsRequest request) {
     ListLateSignalsResponse.Builder response = ListLateSignalsResponse.newBuilder();
     ByteString nextPageToken =
         new NamespaceScan(reader, PartitionTable.LATE_SIGNAL, request.getNamespaceId())

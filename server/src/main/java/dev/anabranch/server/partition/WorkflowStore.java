@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.server.partition.store.PageAllocator;
+import dev.anabranch.server.partition.packing.HistoryPacker;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
@@ -40,7 +42,8 @@ public final class WorkflowStore implements Partition {
   private final BackgroundPacer pacer;
   private final WorkflowCache cache;
   private final WorkflowWaiters waiters;
-  private final HeadWriter headWriter;
+  private final HistoryPacker packer;
+private final HeadWriter headWriter;
   private final WorkflowWriter writer;
   private final HeadOperations heads;
   private final OperationQueues queues;
@@ -60,7 +63,7 @@ public final class WorkflowStore implements Partition {
       PartitionContext context,
       ReplicationServices replication,
       Map<String, Long> timerWatermarks,
-      Multimap<WorkflowKey, Integer> unsealedSlots) {
+      Multimap<WorkflowKey, Integer> unsealedSlots, PageAllocator allocator) {
     this.session = session;
     this.context = context;
     this.replication = replication;
@@ -69,7 +72,8 @@ public final class WorkflowStore implements Partition {
     cache = new WorkflowCache(session, context, slots);
     waiters = new WorkflowWaiters(session, this::readWorkflow);
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
-    headWriter = new HeadWriter(session, context, cache, timerIndex, slots);
+    packer = new HistoryPacker(session, context, allocator);
+headWriter = new HeadWriter(session, context, cache, timerIndex, slots, packer);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
     writer.addListener((change, _) -> context.getStepMetrics().recordOutcomes(change));
     heads = new HeadOperations(session, writer, headWriter);
@@ -88,6 +92,7 @@ public final class WorkflowStore implements Partition {
     context.addSessions(1);
     timerService.start();
     headWriter.start();
+packer.start();
   }
 
   public void close() {
@@ -196,7 +201,11 @@ public final class WorkflowStore implements Partition {
     return writer;
   }
 
-  public HeadOperations getHeads() {
+  public HistoryPacker getPacker() {
+return packer;
+}
+
+public HeadOperations getHeads() {
     return heads;
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader.migration;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
@@ -112,7 +113,7 @@ public final class AttributeBackfill {
                         }));
   }
 
-  private static Page readPage(KeyValueReader reader, byte[] startKey) {
+  private static Page readPage(GroupReader reader, byte[] startKey) {
     Page page = new Page();
     reader.scan(
         startKey,

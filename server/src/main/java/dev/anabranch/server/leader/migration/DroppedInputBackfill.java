@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader.migration;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -87,7 +88,7 @@ public final class DroppedInputBackfill {
             .thenApply(_ -> page.nextKey);
   }
 
-  private static Page readPage(KeyValueReader reader, byte[] startKey) {
+  private static Page readPage(GroupReader reader, byte[] startKey) {
     Page page = new Page();
     reader.scan(
         startKey,

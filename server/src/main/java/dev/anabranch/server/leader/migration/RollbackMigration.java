@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader.migration;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -51,7 +52,7 @@ public final class RollbackMigration {
         });
   }
 
-  private static Page readPage(KeyValueReader reader, byte[] startKey) {
+  private static Page readPage(GroupReader reader, byte[] startKey) {
     Page page = new Page();
     reader.scan(
         startKey,
@@ -82,7 +83,7 @@ public final class RollbackMigration {
         });
   }
 
-  private <T> void continueAfterRead(Function<KeyValueReader, T> query, Consumer<T> action) {
+  private <T> void continueAfterRead(Function<GroupReader, T> query, Consumer<T> action) {
     Futures.handleOrHalt(
         store.getContext().getRuntime(),
         store.getSession().awaitCommit().thenCompose(_ -> store.getSession().readBulk(query)),

@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader.outbox;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -355,7 +356,7 @@ final class PendingChildCheck implements GroupLeader {
   }
 
   private static ChildCheckProgress readProgress(
-      KeyValueReader reader, String namespaceId, ChildCheckProgress initial) {
+      GroupReader reader, String namespaceId, ChildCheckProgress initial) {
     byte[] row = reader.get(buildProgressKey(namespaceId));
     ChildCheckProgress stored =
         row == null
@@ -365,7 +366,7 @@ final class PendingChildCheck implements GroupLeader {
   }
 
   private static Page readPage(
-      KeyValueReader reader, String namespaceId, ChildCheckProgress progress, LostEffects effects) {
+      GroupReader reader, String namespaceId, ChildCheckProgress progress, LostEffects effects) {
     Set<WorkflowKey> unsealedKeys = UnsealedSlots.readSlots(reader).keySet();
     List<WorkflowKey> senderKeys = new ArrayList<>();
     List<WorkflowKey> parentKeys = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
@@ -65,7 +66,7 @@ public final class PartitionReconciliation {
     store.getWriter().setTransitionListener(new ReportIndexer(store)::indexTransition);
   }
 
-  public static long readLastRollbackSequence(KeyValueReader reader) {
+  public static long readLastRollbackSequence(GroupReader reader) {
     return RollbackLog.readLastSequence(reader);
   }
 
@@ -125,7 +126,7 @@ public final class PartitionReconciliation {
   public CompletableFuture<ReconciliationStatus> getStatus(ReconciliationStatusRequest request) {
     String namespaceId = request.getNamespaceId();
     long flagWriteCount = reconciler.getFlagWriteCount();
-    Function<KeyValueReader, ReconciliationStatus> query =
+    Function<GroupReader, ReconciliationStatus> query =
         flagWriteCountsAtEmptyScan.getOrDefault(namespaceId, -1L) == flagWriteCount
             ? reader -> StatusReport.countUndeliveredInputs(reader, namespaceId)
             : reader -> statusCache.readStatus(reader, namespaceId);
@@ -165,14 +166,14 @@ public final class PartitionReconciliation {
     return new StepRetries(store, request).retryPage();
   }
 
-  private <T> CompletableFuture<T> readLongReport(Function<KeyValueReader, T> query) {
+  private <T> CompletableFuture<T> readLongReport(Function<GroupReader, T> query) {
     return store
         .getSession()
         .confirmLeadership()
         .thenCompose(_ -> store.runReport(() -> store.getSession().readBulk(query)));
   }
 
-  private <T> CompletableFuture<T> readReport(Function<KeyValueReader, T> query) {
+  private <T> CompletableFuture<T> readReport(Function<GroupReader, T> query) {
     return store
         .getSession()
         .confirmLeadership()

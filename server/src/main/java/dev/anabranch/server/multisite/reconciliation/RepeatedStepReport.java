@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.reconciliation.TrackedStep;
@@ -26,14 +27,14 @@ final class RepeatedStepReport {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_READ_COST = 50_000;
 
-  private final KeyValueReader reader;
+  private final GroupReader reader;
   private final ListRepeatedStepsRequest request;
   private final RepeatedStepPageToken token;
   private final ListRepeatedStepsResponse.Builder response = ListRepeatedStepsResponse.newBuilder();
   private int byteCount;
   private long readCost;
 
-  RepeatedStepReport(KeyValueReader reader, ListRepeatedStepsRequest request) {
+  RepeatedStepReport(GroupReader reader, ListRepeatedStepsRequest request) {
     this.reader = reader;
     this.request = request;
     this.token = request.getPageToken();

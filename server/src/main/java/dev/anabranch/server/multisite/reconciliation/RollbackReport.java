@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DISCARDED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
@@ -45,7 +46,7 @@ final class RollbackReport {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_READ_ROWS = 20_000;
 
-  private final KeyValueReader reader;
+  private final GroupReader reader;
   private final ListRollbacksRequest request;
   private final int pageSize;
   private final ListRollbacksResponse.Builder response = ListRollbacksResponse.newBuilder();
@@ -53,7 +54,7 @@ final class RollbackReport {
   private int byteCount;
   private int readRowCount;
 
-  RollbackReport(KeyValueReader reader, ListRollbacksRequest request) {
+  RollbackReport(GroupReader reader, ListRollbacksRequest request) {
     this.reader = reader;
     this.request = request;
     this.pageSize =

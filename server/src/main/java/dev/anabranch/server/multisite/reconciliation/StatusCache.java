@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
@@ -16,17 +17,17 @@ final class StatusCache {
   private static final Duration MAX_LIFETIME = Duration.ofSeconds(2);
 
   private final NodeClock clock;
-  private final BiFunction<KeyValueReader, String, ReconciliationStatus> scan;
+  private final BiFunction<GroupReader, String, ReconciliationStatus> scan;
   private volatile @Nullable CachedStatus cached;
 
   private record CachedStatus(String namespaceId, ReconciliationStatus status, long expiryNanos) {}
 
-  StatusCache(NodeClock clock, BiFunction<KeyValueReader, String, ReconciliationStatus> scan) {
+  StatusCache(NodeClock clock, BiFunction<GroupReader, String, ReconciliationStatus> scan) {
     this.clock = clock;
     this.scan = scan;
   }
 
-  ReconciliationStatus readStatus(KeyValueReader reader, String namespaceId) {
+  ReconciliationStatus readStatus(GroupReader reader, String namespaceId) {
     long startNanos = clock.getMonotonicNanos();
     CachedStatus previous = cached;
     if (previous != null

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.reconciliation.DirtyFlag;
@@ -18,7 +19,7 @@ final class StatusReport {
 
   private StatusReport() {}
 
-  static ReconciliationStatus readStatus(KeyValueReader reader, String namespaceId) {
+  static ReconciliationStatus readStatus(GroupReader reader, String namespaceId) {
     ReconciliationStatus.Builder status = countUndeliveredInputs(reader, namespaceId).toBuilder();
     new NamespaceScan(reader, PartitionTable.RECONCILIATION, namespaceId)
         .scanAll(
@@ -30,7 +31,7 @@ final class StatusReport {
   }
 
   /** Returns the whole status of a namespace that has no dirty flag. */
-  static ReconciliationStatus countUndeliveredInputs(KeyValueReader reader, String namespaceId) {
+  static ReconciliationStatus countUndeliveredInputs(GroupReader reader, String namespaceId) {
     ReconciliationStatus.Builder status = ReconciliationStatus.newBuilder();
     new NamespaceScan(reader, PartitionTable.LATE_SIGNAL, namespaceId)
         .scanAll(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -57,7 +58,7 @@ final class StepRetries {
                                 .build()));
   }
 
-  private ByteString findSteps(KeyValueReader reader) {
+  private ByteString findSteps(GroupReader reader) {
     Set<WorkflowKey> unsealedKeys = UnsealedSlots.readSlots(reader).keySet();
     return new NamespaceScan(reader, PartitionTable.WORKFLOW_HEAD, request.getNamespaceId())
         .scanPage(

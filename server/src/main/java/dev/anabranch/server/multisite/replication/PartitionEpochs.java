@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.replication;
 
+import dev.anabranch.server.partition.store.PageAllocator;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -41,9 +42,17 @@ public final class PartitionEpochs {
   }
 
   private CompletableFuture<PartitionEpochs> deleteDroppedRows() {
+    if (epochsByNamespace.values().stream().noneMatch(StoredEpoch::getDropped)) {
+      return leader.awaitCommit().thenApply(_ -> this);
+    }
+    return leader.read(PageAllocator::readBitmaps).thenCompose(this::deleteDroppedRows);
+  }
+
+  private CompletableFuture<PartitionEpochs> deleteDroppedRows(PageAllocator allocator) {
     epochsByNamespace.forEach(
         (namespaceId, epoch) -> {
           if (epoch.getDropped()) {
+            allocator.abandonPages(leader, namespaceId);
             for (PartitionTable table : PartitionTable.values()) {
               KeyBuilder prefix = table.startKey().addString(namespaceId);
               leader.deleteRange(prefix.build(), prefix.buildPrefixEnd());
@@ -53,6 +62,7 @@ public final class PartitionEpochs {
     epochsByNamespace.values().removeIf(StoredEpoch::getDropped);
     return leader.awaitCommit().thenApply(_ -> this);
   }
+
 
   /** Returns whether the rows are known to belong to the namespace's current epoch. */
   boolean isCurrent(String namespaceId) {

@@ -1,5 +1,8 @@
 package dev.anabranch.server.multisite.replication;
 
+import dev.anabranch.cluster.pages.GroupReader;
+import java.util.Map;
+import dev.anabranch.cluster.runtime.BoundedMap;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -12,8 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Concatenates consecutive segments of one origin log, up to a size. Used once, by one thread. */
 final class SegmentReader {
+private static final int MAX_RECENT_WORKFLOW_COUNT = 16;
+
   private final LogSegment.Builder merged = LogSegment.newBuilder();
-  private long remainingBytes;
+  
+/** A step has several transitions close together in the log, and a block read serves them all. */
+private final Map<WorkflowKey, WorkflowRows> recentRows = BoundedMap.createFifoMap(MAX_RECENT_WORKFLOW_COUNT);
+
+private long remainingBytes;
   private @Nullable Watermark unreadableThrough;
 
   SegmentReader(int maxBytes) {
@@ -28,7 +37,7 @@ final class SegmentReader {
   }
 
   /** Adds a stored segment, with the transitions that it refers to. Returns whether to continue. */
-  boolean addStoredSegment(KeyValueReader reader, String namespaceId, LogSegment stored) {
+  boolean addStoredSegment(GroupReader reader, String namespaceId, LogSegment stored) {
     LogSegment.Builder segment = LogSegment.newBuilder().setEnd(stored.getEnd());
     TransitionId.Builder id =
         TransitionId.newBuilder().setFailoverVersion(stored.getEnd().getFailoverVersion());
@@ -40,7 +49,7 @@ final class SegmentReader {
         continue;
       }
       WorkflowKey workflow = new WorkflowKey(namespaceId, entry.getWorkflowId());
-      byte[] transition = reader.get(WorkflowRows.getTransitionKey(workflow, id.build()));
+      byte[] transition = recentRows.computeIfAbsent(workflow, _ -> new WorkflowRows(reader, workflow)).findTransitionRow(id.build());
       if (transition == null) {
         unreadableThrough = stored.getEnd();
         return false;

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition.cache;
 
+import dev.anabranch.server.partition.packing.HistoryPacker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
@@ -50,6 +51,7 @@ public final class HeadWriter {
   private final WorkflowCache cache;
   private final TimerIndex timers;
   private final UnsealedSlots slots;
+ private final HistoryPacker packer;
   private final Map<WorkflowKey, PendingHead> pendingHeads = new LinkedHashMap<>();
   private final List<PendingHead> changedHeads = new ArrayList<>();
   private boolean isSweepScheduled;
@@ -76,7 +78,8 @@ public final class HeadWriter {
       PartitionContext context,
       WorkflowCache cache,
       TimerIndex timers,
-      UnsealedSlots slots) {
+      UnsealedSlots slots, HistoryPacker packer) {
+this.packer = packer;
     this.session = session;
     this.context = context;
     this.cache = cache;
@@ -160,7 +163,8 @@ public final class HeadWriter {
     if (entry.getTree().isEmpty() && !entry.getHead().getReconciling()) {
       session.delete(headKey);
     } else {
-      byte[] row = entry.buildHeadRow().toByteArray();
+      packer.requestPackingIfDue(entry.getKey(), entry.getHeadBuilder());
+ byte[] row = entry.buildHeadRow().toByteArray();
       session.put(headKey, row);
       entry.countHeadElements(row);
     }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition.cache;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
@@ -59,7 +60,7 @@ public final class LargeWorkflows {
   }
 
   /** Returns nothing if {@code query} reads over {@link #MAX_UNRESERVED_LOAD_BYTES}. */
-  static <T> Optional<T> readIfSmall(KeyValueReader reader, Function<KeyValueReader, T> query) {
+  static <T> Optional<T> readIfSmall(GroupReader reader, Function<GroupReader, T> query) {
     try {
       return Optional.of(query.apply(new SizeLimitedReader(reader, MAX_UNRESERVED_LOAD_BYTES)));
     } catch (SizeLimitedReader.LimitExceededException _) {
@@ -68,7 +69,7 @@ public final class LargeWorkflows {
   }
 
   /** Runs {@code query}, and repeats it once memory is reserved if its rows are large. */
-  <T> CompletableFuture<T> readRows(Function<KeyValueReader, T> query) {
+  <T> CompletableFuture<T> readRows(Function<GroupReader, T> query) {
     return session
         .read(reader -> readIfSmall(reader, query))
         .thenCompose(
@@ -80,7 +81,7 @@ public final class LargeWorkflows {
 
   /** Runs {@code query} once memory is reserved, and calls one of the two handlers. */
   void loadEntry(
-      Function<KeyValueReader, WorkflowEntry> query,
+      Function<GroupReader, WorkflowEntry> query,
       Consumer<WorkflowEntry> entryHandler,
       Consumer<Throwable> failureHandler) {
     record ChargedEntry(WorkflowEntry entry, Reservation charge) {}

@@ -1,11 +1,12 @@
 package dev.anabranch.server.partition.cache;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import org.jspecify.annotations.Nullable;
 
 /** Aborts a query before it parses values beyond a total size. Confined to the query's thread. */
-final class SizeLimitedReader implements KeyValueReader {
-  private final KeyValueReader base;
+final class SizeLimitedReader implements GroupReader {
+  private final GroupReader base;
   private long remainingBytes;
 
   /** The query has read more than {@code limitBytes}. */
@@ -13,7 +14,7 @@ final class SizeLimitedReader implements KeyValueReader {
     private static final long serialVersionUID = 1;
   }
 
-  SizeLimitedReader(KeyValueReader base, long limitBytes) {
+  SizeLimitedReader(GroupReader base, long limitBytes) {
     this.base = base;
     this.remainingBytes = limitBytes;
   }
@@ -35,7 +36,13 @@ final class SizeLimitedReader implements KeyValueReader {
     base.scanReverse(startKey, endKey, wrapVisitor(visitor));
   }
 
-  private SliceVisitor wrapVisitor(RowVisitor visitor) {
+  @Override
+public byte[] readPages(long firstPageIndex, int pageCount) {
+countBytes(pageCount * PAGE_BYTES);
+return base.readPages(firstPageIndex, pageCount);
+}
+
+private SliceVisitor wrapVisitor(RowVisitor visitor) {
     return (key, bytes, offset, length) -> {
       countBytes(length);
       return visitor.visitSlice(key, bytes, offset, length);

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition.cache;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
@@ -68,14 +69,14 @@ public final class WorkflowCache {
   private record Load(
       WorkflowKey key, boolean mayBeUnsealed, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
 
-    WorkflowEntry readEntry(KeyValueReader reader) {
+    WorkflowEntry readEntry(GroupReader reader) {
       WorkflowRows rows = new WorkflowRows(reader, key);
       WorkflowEntry entry = WorkflowLoader.loadEntry(rows, mayBeUnsealed);
       extraRead.accept(rows, entry);
       return entry;
     }
 
-    Optional<WorkflowEntry> readIfSmall(KeyValueReader reader) {
+    Optional<WorkflowEntry> readIfSmall(GroupReader reader) {
       return LargeWorkflows.readIfSmall(reader, this::readEntry);
     }
   }
@@ -105,7 +106,7 @@ public final class WorkflowCache {
   }
 
   /** See {@link LargeWorkflows#readRows}. */
-  public <T> CompletableFuture<T> readRowsOfAnySize(Function<KeyValueReader, T> query) {
+  public <T> CompletableFuture<T> readRowsOfAnySize(Function<GroupReader, T> query) {
     return largeWorkflows.readRows(query);
   }
 

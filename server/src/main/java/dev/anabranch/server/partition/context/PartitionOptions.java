@@ -19,6 +19,7 @@ import java.time.Duration;
 public record PartitionOptions(
     long cacheBytes,
     long diskCacheBytes,
+    PackingOptions packing,
     int checkpointIntervalBytes,
     int timerBatchSize,
     boolean pacing,
@@ -28,12 +29,13 @@ public record PartitionOptions(
 
   public static final PartitionOptions DEFAULTS =
       new PartitionOptions(
-          128L << 20, 1L << 30, 64 << 10, 1024, true, true, Duration.ofHours(24), 128L << 20);
+          128L << 20, 1L << 30, PackingOptions.DEFAULTS, 64 << 10, 1024, true, true, Duration.ofHours(24), 128L << 20);
 
   public PartitionOptions withCacheBytes(long bytes) {
     return new PartitionOptions(
         bytes,
         diskCacheBytes,
+        packing,
         checkpointIntervalBytes,
         timerBatchSize,
         pacing,
@@ -46,6 +48,7 @@ public record PartitionOptions(
     return new PartitionOptions(
         cacheBytes,
         bytes,
+        packing,
         checkpointIntervalBytes,
         timerBatchSize,
         pacing,
@@ -54,10 +57,15 @@ public record PartitionOptions(
         largeWorkBytes);
   }
 
+  public PartitionOptions withPacking(PackingOptions options) {
+    return new PartitionOptions(cacheBytes, diskCacheBytes, options, checkpointIntervalBytes, timerBatchSize, pacing, rebuildFromCheckpoints, tombstoneRetention, largeWorkBytes);
+  }
+
   public PartitionOptions withPacing(boolean enabled) {
     return new PartitionOptions(
         cacheBytes,
         diskCacheBytes,
+        packing,
         checkpointIntervalBytes,
         timerBatchSize,
         enabled,
@@ -70,6 +78,7 @@ public record PartitionOptions(
     return new PartitionOptions(
         cacheBytes,
         diskCacheBytes,
+        packing,
         checkpointIntervalBytes,
         timerBatchSize,
         pacing,
@@ -82,6 +91,7 @@ public record PartitionOptions(
     return new PartitionOptions(
         cacheBytes,
         diskCacheBytes,
+        packing,
         checkpointIntervalBytes,
         timerBatchSize,
         pacing,
@@ -95,6 +105,7 @@ public record PartitionOptions(
     return new PartitionOptions(
         cacheBytes,
         diskCacheBytes,
+        packing,
         checkpointIntervalBytes,
         timerBatchSize,
         pacing,

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition.entry;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
@@ -228,6 +229,7 @@ public final class WorkflowEntry {
 
   void addFoldedBytes(long byteCount) {
     bytesSinceHead += byteCount;
+ head.setUnpackedBytes(Ints.saturatedCast(head.getUnpackedBytes() + byteCount));
     head.setBytesSinceCheckpoint(head.getBytesSinceCheckpoint() + byteCount);
   }
 

@@ -58,9 +58,7 @@ public final class HistoryScan {
     rows.visitTransitionRows(
         reverse ? branch.truncateAfter(startId).ranges() : branch.getRangesFrom(startId),
         reverse,
-        (KeyValueReader.SliceVisitor)
-            (_, bytes, offset, length) ->
-                addTransition(new EncodedTransition(bytes, offset, length, run)));
+        row -> addTransition(new EncodedTransition(row.bytes(), row.offset(), row.length(), run)));
     if (hasMore() && !isFull) {
       throw Failures.createNotFoundError(rows.getKey(), run.getRunId());
     }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition.retention;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -53,7 +54,7 @@ record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId
             });
   }
 
-  private Slice readSlice(KeyValueReader reader, byte[] startKey) {
+  private Slice readSlice(GroupReader reader, byte[] startKey) {
     Slice slice = new Slice();
     WorkflowRows rows = new WorkflowRows(reader, key);
     Branch winner = rows.readTree().getWinningBranch();

@@ -1,5 +1,8 @@
 package dev.anabranch.server.partition.retention;
 
+import dev.anabranch.server.partition.store.TransitionRow;
+import java.util.ArrayList;
+import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -69,22 +72,27 @@ final class OldestRunScan {
         .thenCompose(this::continueScan);
   }
 
-  private Progress readRequest(KeyValueReader reader, TransitionId requestId) {
+  private Progress readRequest(GroupReader reader, TransitionId requestId) {
     TransitionId boundaryId = snapshot.purgeBoundaryId();
-    byte[] firstKey = PartitionTable.TRANSITION.startKey(key).build();
+    WorkflowRows rows = new WorkflowRows(reader, key);
     if (!winner.contains(requestId)
         || !TransitionIds.isAfter(requestId, boundaryId)
-        || !RowSweep.readKeys(reader, firstKey, WorkflowRows.getTransitionKey(key, boundaryId), 1)
-            .isEmpty()) {
+        || hasTransitionBefore(rows, boundaryId)) {
       return Progress.NEEDS_ALL_RUNS;
     }
-    Transition request = new WorkflowRows(reader, key).findTransition(requestId);
+    Transition request = rows.findTransition(requestId);
     if (request != null) {
       unreadRunIds.addAll(Transitions.getDeletedRunIds(request));
     }
     nextStartId =
         TransitionIds.isNone(boundaryId) ? winner.ranges().getFirst().getFirstId() : boundaryId;
     return unreadRunIds.isEmpty() ? Progress.NEEDS_ALL_RUNS : Progress.CONTINUES;
+  }
+
+  private static boolean hasTransitionBefore(WorkflowRows rows, TransitionId id) {
+    List<TransitionRow> firstRows = new ArrayList<>(1);
+    rows.visitAllBranches(TransitionIds.NONE, id, row -> !firstRows.add(row));
+    return !firstRows.isEmpty() && firstRows.getFirst().compareId(id) < 0;
   }
 
   private CompletableFuture<Optional<PurgePlan>> continueScan(Progress progress) {

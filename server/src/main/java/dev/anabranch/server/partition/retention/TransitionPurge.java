@@ -1,5 +1,10 @@
 package dev.anabranch.server.partition.retention;
 
+import dev.anabranch.protocol.partition.HistoryBlock;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.server.partition.packing.BlockRemoval;
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -42,42 +47,61 @@ record TransitionPurge(
 
   private static final class Page {
     final List<byte[]> rowKeys = new ArrayList<>();
+    @Nullable BlockRemoval removal;
     int rowCount;
     boolean hasDroppedInput;
-    byte[] nextKey = {};
+    TransitionId nextId = TransitionIds.NONE;
+    boolean hasMore;
   }
+
 
   /** Deletes the rows from the transition {@code firstId} on. */
   CompletableFuture<Void> deleteRows(TransitionId firstId) {
-    return deleteFrom(WorkflowRows.getTransitionKey(key, firstId));
+    return store
+        .getPacker()
+        .runExclusively(
+            key,
+            () ->
+                store
+                    .getSession()
+                    .read(reader -> readPage(reader, firstId))
+                    .thenCompose(
+                        page ->
+                            store
+                                .getCache()
+                                .useEntry(key, entry -> completedFuture(deletePage(entry, page)))))
+        .thenCompose(
+            page ->
+                page.hasMore
+                    ? store
+                        .getPacer()
+                        .acquirePermit(SLICE_SIZE / 4)
+                        .thenCompose(_ -> deleteRows(page.nextId))
+                    : completedFuture(null));
   }
 
-  private CompletableFuture<Void> deleteFrom(byte[] startKey) {
-    LeaderSession session = store.getSession();
-    return session
-        .awaitCommit()
-        .thenCompose(_ -> session.read(reader -> readPage(reader, startKey)))
-        .thenCompose(page -> store.getCache().useEntry(key, entry -> deletePage(entry, page)));
-  }
 
-  private CompletableFuture<Void> deletePage(WorkflowEntry entry, Page page) {
+
+  private Page deletePage(WorkflowEntry entry, Page page) {
     // A winning fork before the boundary brings these rows back, and requests another purge.
     if (!entry.getTree().getWinningBranch().contains(boundaryId)) {
-      return completedFuture(null);
+      return new Page();
+    }
+    if (page.removal != null) {
+      store.getPacker().stageRemoval(key, page.removal);
     }
     page.rowKeys.forEach(store.getSession()::delete);
     if (page.hasDroppedInput) {
       DroppedInputDeletions.recordDeletion(
           store.getSession(), key.namespaceId(), store.getContext().getWallClockMillis());
     }
-    return page.rowCount < SLICE_SIZE
-        ? completedFuture(null)
-        : store.getPacer().acquirePermit(SLICE_SIZE / 4).thenCompose(_ -> deleteFrom(page.nextKey));
+    return page;
   }
 
-  private Page readPage(KeyValueReader reader, byte[] startKey) {
+
+  /** A page ends with the first block, so that it removes at most one. */
+  private Page readPage(GroupReader reader, TransitionId firstId) {
     Page page = new Page();
-    page.nextKey = startKey;
     page.rowKeys.addAll(
         RowSweep.readKeys(
             reader,
@@ -85,22 +109,48 @@ record TransitionPurge(
             WorkflowRows.getCheckpointKey(key, boundaryId),
             SLICE_SIZE));
     page.rowCount = page.rowKeys.size();
-    reader.scan(
-        startKey,
-        WorkflowRows.getTransitionKey(key, boundaryId),
-        (rowKey, value) -> {
-          Transition transition = StoredRows.parseRow(Transition.parser(), value);
-          if (!keepsInputs
-              || !winner.contains(transition.getId())
-              || Transitions.getInputIds(transition).isEmpty()) {
-            page.rowKeys.add(rowKey);
-          }
-          addInputKeys(new WorkflowRows(reader, key), transition, page);
-          page.nextKey = KeyBuilder.getSuccessor(rowKey);
-          return ++page.rowCount < SLICE_SIZE;
-        });
+    page.nextId = firstId;
+    page.hasMore = page.rowCount == SLICE_SIZE;
+    if (page.hasMore || !TransitionIds.isAfter(boundaryId, firstId)) {
+      return page;
+    }
+    WorkflowRows rows = new WorkflowRows(reader, key);
+    TransitionId lastId = addToSequence(boundaryId, -1);
+    HistoryBlock block = rows.getBlocks().findBlock(firstId);
+    if (block != null && !TransitionIds.isAfter(firstId, block.getLastId())) {
+      page.removal = BlockRemoval.readTransitions(rows, block, lastId);
+      page.hasMore = TransitionIds.isAfter(lastId, block.getLastId());
+      lastId = page.hasMore ? block.getLastId() : lastId;
+    }
+    page.nextId = addToSequence(lastId, 1);
+    rows.visitAllBranches(firstId, lastId, row -> addTransition(rows, row.parseTransition(), page));
     return page;
   }
+
+  /** Returns whether the page has room for another transition. */
+  private boolean addTransition(WorkflowRows rows, Transition transition, Page page) {
+    TransitionId id = transition.getId();
+    boolean isKept =
+        keepsInputs && winner.contains(id) && !Transitions.getInputIds(transition).isEmpty();
+    boolean isPacked = page.removal != null && page.removal.hasTransition(id);
+    if (!isKept && page.removal != null && isPacked) {
+      page.removal.discardTransition(id);
+    } else if (!isKept) {
+      page.rowKeys.add(WorkflowRows.getTransitionKey(key, id));
+    }
+    addInputKeys(rows, transition, page);
+    if (isPacked || ++page.rowCount < SLICE_SIZE) {
+      return true;
+    }
+    page.hasMore = true;
+    page.nextId = addToSequence(id, 1);
+    return false;
+  }
+
+  private static TransitionId addToSequence(TransitionId id, int difference) {
+    return TransitionIds.createId(id.getFailoverVersion(), id.getOriginSequence() + difference);
+  }
+
 
   private void addInputKeys(WorkflowRows rows, Transition transition, Page page) {
     boolean isWinning = winner.contains(transition.getId());

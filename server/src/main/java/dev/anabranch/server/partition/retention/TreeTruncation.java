@@ -1,5 +1,9 @@
 package dev.anabranch.server.partition.retention;
 
+import dev.anabranch.protocol.partition.HistoryBlock;
+import dev.anabranch.server.partition.packing.BlockRemoval;
+import dev.anabranch.server.partition.store.HistoryBlocks;
+import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -45,7 +49,8 @@ public final class TreeTruncation {
   private final HistoryTree tree;
   private final HistoryTree remainder;
   private final TransitionId gcWatermarkId;
-  private final List<Consumer<KeyValueWriter>> writes = new ArrayList<>();
+  private final List<BlockRemoval> blockRemovals = new ArrayList<>();
+private final List<Consumer<KeyValueWriter>> writes = new ArrayList<>();
 
   /** The run rows up to the watermark, without payloads. */
   private final List<RunRecord> runRecords = new ArrayList<>();
@@ -54,7 +59,7 @@ public final class TreeTruncation {
   private final boolean hasDroppedInput;
 
   private TreeTruncation(
-      KeyValueReader reader, WorkflowKey key, HistoryTree tree, TransitionId gcWatermarkId) {
+      GroupReader reader, WorkflowKey key, HistoryTree tree, TransitionId gcWatermarkId) {
     this.key = key;
     this.tree = tree;
     this.remainder = tree.removeThrough(gcWatermarkId);
@@ -72,7 +77,8 @@ public final class TreeTruncation {
         });
     hasLateSignal = rows.hasLateSignal(input -> LateSignals.isLate(rows, input));
     hasDroppedInput = rows.hasLateSignal(input -> DroppedInputDeletions.isDropped(rows, input));
-    planDeletions(reader);
+    planBlockRemovals(rows);
+planDeletions(reader);
     planNewRoots(rows);
   }
 
@@ -108,16 +114,12 @@ public final class TreeTruncation {
       TransitionId gcWatermarkId,
       BiPredicate<WorkflowEntry, TreeTruncation> condition) {
     WorkflowKey key = entry.getKey();
-    HistoryTree tree = entry.getTree();
-    TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
-    return entry
-        .awaitCommit()
-        .thenCompose(
-            _ ->
-                store
-                    .getSession()
-                    .read(reader -> new TreeTruncation(reader, key, tree, gcWatermarkId)))
-        .thenCompose(
+HistoryTree tree = entry.getTree();
+TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
+return store.getPacker().runExclusively(key, () -> store
+.getSession()
+.read(reader -> new TreeTruncation(reader, key, tree, gcWatermarkId))
+.thenCompose(
             cut ->
                 store
                     .getQueues()
@@ -135,7 +137,7 @@ public final class TreeTruncation {
                             cut.recordDroppedInputs(store);
                           }
                           return completedFuture(isAllowed);
-                        }));
+})));
   }
 
   private void recordDroppedInputs(WorkflowStore store) {
@@ -160,7 +162,26 @@ public final class TreeTruncation {
             == remainder.getSegments().size();
   }
 
-  private void planDeletions(KeyValueReader reader) {
+  private void planBlockRemovals(WorkflowRows rows) {
+    HistoryBlocks blocks = rows.getBlocks();
+    HistoryBlock block = blocks.findBlock(TransitionIds.NONE);
+    while (block != null && !TransitionIds.isAfter(block.getLastId(), gcWatermarkId)) {
+      blockRemovals.add(BlockRemoval.discardTransitions(key, block));
+      if (!block.getClosed()) {
+        byte[] rowKey = HistoryBlocks.getRowKey(key, block);
+        writes.add(writer -> writer.delete(rowKey));
+      }
+      block = blocks.findNextBlock(block);
+    }
+    BlockRemoval partialRemoval =
+        block == null ? null : BlockRemoval.readTransitions(rows, block, gcWatermarkId);
+    if (partialRemoval != null) {
+      partialRemoval.discardTransitionsThrough(gcWatermarkId);
+      blockRemovals.add(partialRemoval);
+    }
+  }
+
+  private void planDeletions(GroupReader reader) {
     planRange(
         reader,
         PartitionTable.TRANSITION,
@@ -182,7 +203,7 @@ public final class TreeTruncation {
     }
   }
 
-  private void planRange(KeyValueReader reader, PartitionTable table, byte[] endKey) {
+  private void planRange(GroupReader reader, PartitionTable table, byte[] endKey) {
     byte[] startKey = table.startKey(key).build();
     List<byte[]> rowKeys = RowSweep.readKeys(reader, startKey, endKey, MAX_KEY_COUNT);
     writes.add(
@@ -210,7 +231,8 @@ public final class TreeTruncation {
   }
 
   private void stageWrites(WorkflowStore store, WorkflowEntry entry) {
-    writes.forEach(write -> write.accept(store.getSession()));
+    blockRemovals.forEach(removal -> store.getPacker().stageRemoval(key, removal));
+writes.forEach(write -> write.accept(store.getSession()));
     store.getHeads().truncateTree(entry, gcWatermarkId, getVisibleRuns(entry));
   }
 

@@ -6,7 +6,7 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 public enum PartitionTable {
   /** (namespace ID, workflow ID): the history tree and the latest state checkpoint. */
   WORKFLOW_HEAD(0x01),
-  /** (namespace ID, workflow ID, transition ID): a transition of any branch. */
+  /** (namespace ID, workflow ID, transition ID): a transition of any branch, until it is packed. */
   TRANSITION(0x02),
   /** (namespace ID, workflow ID, transition ID): the state after that transition. */
   CHECKPOINT(0x03),
@@ -14,6 +14,10 @@ public enum PartitionTable {
   RUN(0x04),
   /** (namespace ID, workflow ID, input ID, transition ID): one occurrence of an input. */
   INPUT(0x05),
+  /** (namespace ID, workflow ID, last transition ID): pages with transitions of that workflow. */
+  HISTORY_BLOCK(0x0a),
+  /** (namespace ID, bitmap index): the pages that the namespace's history blocks occupy. */
+  PAGE_BITMAP(0x0b),
   /** (namespace ID, time, workflow ID): a time at or before the workflow's next deadline. */
   TIMER(0x07),
   /** (namespace ID): a time below which the namespace has no timer row. */

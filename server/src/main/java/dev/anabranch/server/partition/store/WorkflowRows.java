@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition.store;
 
+import java.util.Iterator;
+import dev.anabranch.cluster.pages.GroupReader;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.Parser;
@@ -44,10 +46,12 @@ public final class WorkflowRows {
 
   private final KeyValueReader reader;
   private final WorkflowKey key;
+  private final HistoryBlocks blocks;
 
-  public WorkflowRows(KeyValueReader reader, WorkflowKey key) {
+  public WorkflowRows(GroupReader reader, WorkflowKey key) {
     this.reader = reader;
     this.key = key;
+    this.blocks = new HistoryBlocks(reader, key);
   }
 
   public static KeyBuilder addId(KeyBuilder builder, TransitionId id) {
@@ -152,10 +156,25 @@ public final class WorkflowRows {
     return new HistoryTree(segments);
   }
 
+  public HistoryBlocks getBlocks() {
+    return blocks;
+  }
+
   public @Nullable Transition findTransition(TransitionId id) {
-    byte[] value = reader.get(getTransitionKey(key, id));
+    byte[] value = findTransitionRow(id);
     return value == null ? null : StoredRows.parseRow(Transition.parser(), value);
   }
+
+  /** Like {@link #findTransition}, without parsing. */
+  public byte @Nullable [] findTransitionRow(TransitionId id) {
+    byte[] value = reader.get(getTransitionKey(key, id));
+    if (value != null) {
+      return value;
+    }
+    Iterator<TransitionRow> packed = blocks.iterateTransitions(id, id, /* isReversed= */ false);
+    return packed.hasNext() ? packed.next().toByteArray() : null;
+  }
+
 
   /**
    * Returns the input {@code inputId} of the transition {@code id}, unless that has been purged.
@@ -180,26 +199,58 @@ public final class WorkflowRows {
    */
   public void scanTransitionRows(
       List<TransitionRange> ranges, boolean reverse, Predicate<byte[]> visitor) {
-    visitTransitionRows(ranges, reverse, (_, value) -> visitor.test(value));
+    visitTransitionRows(ranges, reverse, row -> visitor.test(row.toByteArray()));
   }
 
-  /** Like {@link #scanTransitionRows}, for a visitor that can take slices. */
+  /** Like {@link #scanTransitionRows}, without a copy of each transition. */
   public void visitTransitionRows(
-      List<TransitionRange> ranges, boolean reverse, KeyValueReader.RowVisitor visitor) {
-    TransitionScan scan = new TransitionScan(visitor);
+      List<TransitionRange> ranges, boolean reverse, Predicate<TransitionRow> visitor) {
     for (TransitionRange range : reverse ? ranges.reversed() : ranges) {
-      byte[] startKey = getTransitionKey(key, range.getFirstId());
-      byte[] endKey = KeyBuilder.getSuccessor(getTransitionKey(key, range.getLastId()));
-      if (reverse) {
-        reader.scanReverse(startKey, endKey, scan);
-      } else {
-        reader.scan(startKey, endKey, scan);
-      }
-      if (scan.stopped) {
+      if (!visitRange(range.getFirstId(), range.getLastId(), reverse, visitor)) {
         return;
       }
     }
   }
+
+  /** Visits the transitions of all branches from {@code firstId} to {@code lastId}, inclusive. */
+  public void visitAllBranches(
+      TransitionId firstId, TransitionId lastId, Predicate<TransitionRow> visitor) {
+    var _ = visitRange(firstId, lastId, /* reverse= */ false, visitor);
+  }
+
+  /** Like {@link #visitAllBranches}, without the transitions that only a block has. */
+  public void visitUnpackedRows(
+      TransitionId firstId, TransitionId lastId, Predicate<TransitionRow> visitor) {
+    visitUnpackedRows(firstId, lastId, /* reverse= */ false, visitor);
+  }
+
+  private void visitUnpackedRows(
+      TransitionId firstId, TransitionId lastId, boolean reverse, Predicate<TransitionRow> visitor) {
+    KeyBuilder prefix = PartitionTable.TRANSITION.startKey(key);
+    int prefixLength = prefix.build().length;
+    byte[] startKey = addId(prefix, firstId).build();
+    byte[] endKey = KeyBuilder.getSuccessor(getTransitionKey(key, lastId));
+    KeyValueReader.SliceVisitor rowVisitor =
+        (rowKey, bytes, offset, length) -> {
+          KeyParser id = new KeyParser(Arrays.copyOfRange(rowKey, prefixLength, rowKey.length));
+          return visitor.test(new TransitionRow(id.readLong(), id.readLong(), bytes, offset, length));
+        };
+    if (reverse) {
+      reader.scanReverse(startKey, endKey, rowVisitor);
+    } else {
+      reader.scan(startKey, endKey, rowVisitor);
+    }
+  }
+
+  /** Returns false if {@code visitor} has. */
+  private boolean visitRange(
+      TransitionId firstId, TransitionId lastId, boolean reverse, Predicate<TransitionRow> visitor) {
+    var merge =
+        new TransitionMerge(blocks.iterateTransitions(firstId, lastId, reverse), reverse, visitor);
+    visitUnpackedRows(firstId, lastId, reverse, merge);
+    return merge.finishScan();
+  }
+
 
   /** Returns the newest checkpoint on {@code branch}, or the state before its first transition. */
   public WorkflowState readLatestCheckpoint(Branch branch) {
@@ -408,18 +459,4 @@ public final class WorkflowRows {
     return !keys.isEmpty();
   }
 
-  private static final class TransitionScan implements KeyValueReader.SliceVisitor {
-    private final KeyValueReader.RowVisitor visitor;
-    private boolean stopped;
-
-    TransitionScan(KeyValueReader.RowVisitor visitor) {
-      this.visitor = visitor;
-    }
-
-    @Override
-    public boolean visitSlice(byte[] rowKey, byte[] bytes, int offset, int length) {
-      stopped = !visitor.visitSlice(rowKey, bytes, offset, length);
-      return !stopped;
-    }
-  }
 }

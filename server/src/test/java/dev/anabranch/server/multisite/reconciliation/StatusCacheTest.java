@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -14,8 +15,8 @@ class StatusCacheTest {
 
   private long nowNanos;
   private int storedInputCount;
-  private final KeyValueReader reader =
-      Reflection.newProxy(KeyValueReader.class, (_, _, _) -> null);
+  private final GroupReader reader =
+      Reflection.newProxy(GroupReader.class, (_, _, _) -> null);
   private final StatusCache cache =
       new StatusCache(
           Reflection.newProxy(NodeClock.class, (_, _, _) -> nowNanos),

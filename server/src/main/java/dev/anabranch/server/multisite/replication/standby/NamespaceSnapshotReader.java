@@ -1,5 +1,8 @@
 package dev.anabranch.server.multisite.replication.standby;
 
+import dev.anabranch.server.partition.store.TransitionRow;
+import dev.anabranch.server.partition.store.HistoryBlocks;
+import dev.anabranch.cluster.pages.GroupReader;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -46,7 +49,7 @@ final class NamespaceSnapshotReader {
   /** More would not fit in a frame. The transfer continues when re-injection has reduced them. */
   private static final int MAX_PENDING_INPUT_BYTES = 64 << 20;
 
-  private final KeyValueReader reader;
+  private final GroupReader reader;
   private final SnapshotCursor cursor;
   private final int maxBytes;
   private final List<Transition> transitions = new ArrayList<>();
@@ -58,7 +61,7 @@ final class NamespaceSnapshotReader {
   private int rowCount;
   private long byteCount;
 
-  private NamespaceSnapshotReader(KeyValueReader reader, SnapshotCursor cursor, int maxBytes) {
+  private NamespaceSnapshotReader(GroupReader reader, SnapshotCursor cursor, int maxBytes) {
     this.reader = reader;
     this.maxBytes = maxBytes;
     this.cursor = cursor;
@@ -98,12 +101,9 @@ final class NamespaceSnapshotReader {
           prefix.buildPrefixEnd(),
           (key, _) -> addChangedWorkflow(WorkflowKey.parseKey(key)));
     } else {
-      KeyBuilder prefix = PartitionTable.TRANSITION.startKey().addString(namespaceId);
-      byte[] startKey =
-          cursor.isNamespaceStart()
-              ? prefix.build()
-              : WorkflowRows.getTransitionKey(first, cursor.transitionId());
-      reader.scan(startKey, prefix.buildPrefixEnd(), this::addRow);
+      KeyBuilder prefix = PartitionTable.WORKFLOW_HEAD.startKey().addString(namespaceId);
+byte[] startKey = cursor.isNamespaceStart() ? prefix.build() : WorkflowRows.getHeadKey(first);
+reader.scan(startKey, prefix.buildPrefixEnd(), (key, _) -> addWorkflow(WorkflowKey.parseKey(key)));
     }
     if (nextCursor == null && hasDeferredRows()) {
       nextCursor =
@@ -135,40 +135,46 @@ final class NamespaceSnapshotReader {
       nextCursor = new SnapshotCursor(key.workflowId(), TransitionIds.NONE);
       return false;
     }
-    TransitionId firstId =
-        key.workflowId().equals(cursor.workflowId()) ? cursor.transitionId() : TransitionIds.NONE;
     int previousRowCount = rowCount;
-    reader.scan(
-        WorkflowRows.getTransitionKey(key, firstId),
-        PartitionTable.TRANSITION.startKey(key).buildPrefixEnd(),
-        this::addRow);
-    if (rowCount == previousRowCount && TransitionIds.isNone(firstId)) {
-      reclaimedWorkflowIds.add(key.workflowId());
-      rowCount++;
-    }
-    return nextCursor == null && !hasDeferredRows();
-  }
+boolean continues = addWorkflow(key);
+if (rowCount == previousRowCount && TransitionIds.isNone(getFirstId(key))) {
+reclaimedWorkflowIds.add(key.workflowId());
+rowCount++;
+}
+return continues;
+}
+
+/** Returns whether to continue. */
+private boolean addWorkflow(WorkflowKey key) {
+WorkflowRows rows = new WorkflowRows(reader, key);
+rows.visitAllBranches(getFirstId(key), HistoryBlocks.MAX_ID, row -> addRow(rows, row));
+return nextCursor == null && !hasDeferredRows();
+}
+
+private TransitionId getFirstId(WorkflowKey key) {
+return key.workflowId().equals(cursor.workflowId()) ? cursor.transitionId() : TransitionIds.NONE;
+}
 
   /** Returns whether to continue. */
-  private boolean addRow(byte[] rowKey, byte[] value) {
-    WorkflowKey key = WorkflowKey.parseKey(rowKey);
+  private boolean addRow(WorkflowRows rows, TransitionRow row) {
+WorkflowKey key = rows.getKey();
     if (hasDeferredRows() && !key.workflowId().equals(getLastWorkflowId())) {
       return false;
     }
-    Transition transition = StoredRows.parseRow(Transition.parser(), value);
+    Transition transition = row.parseTransition();
     if (isPageFull()) {
       nextCursor =
           new SnapshotCursor(key.workflowId(), transition.getId(), deferredId, isSecondPass(key));
       return false;
     }
     rowCount++;
-    byteCount += value.length;
-    addTransition(key, transition);
+    byteCount += row.length();
+addTransition(rows, transition);
     return true;
   }
 
-  private void addTransition(WorkflowKey key, Transition transition) {
-    WorkflowRows rows = new WorkflowRows(reader, key);
+  private void addTransition(WorkflowRows rows, Transition transition) {
+WorkflowKey key = rows.getKey();
     if (workflowIds.isEmpty() || !key.workflowId().equals(workflowIds.getLast())) {
       workflowIds.add(key.workflowId());
       head = Objects.requireNonNull(rows.findHead(), "a stored transition has no head row");

@@ -1,0 +1,164 @@
+package dev.anabranch.server.partition.packing;
+
+import java.util.List;
+import dev.anabranch.server.partition.store.PageAllocator;
+import java.util.function.Supplier;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import java.util.LinkedHashSet;
+import dev.anabranch.protocol.FormatVersions;
+import java.util.HashMap;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import java.util.ArrayList;
+import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.server.partition.store.Failures;
+import java.util.function.Function;
+import java.time.Duration;
+import dev.anabranch.cluster.runtime.Futures;
+import java.util.Map;
+import java.util.SequencedSet;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.partition.context.PartitionContext;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import java.util.concurrent.CompletableFuture;
+/**
+ * Moves transitions from rows to history blocks, off the path of any request. Confined to the
+ * session's loop. See journal/history-blocks.md.
+ *
+ * <p>Readers merge rows and blocks, so a lost request only leaves rows for the workflow's next one.
+ * The rows of earlier releases are packed in the same way.
+ */
+public final class HistoryPacker {
+  private static final Duration BATCH_DELAY = Duration.ofMillis(100);
+  private static final Duration ZEROING_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_BATCH_SIZE = 16;
+  private static final int MAX_REQUEST_COUNT = 4096;
+
+  private final LeaderSession session;
+  private final PartitionContext context;
+  private final PageAllocator allocator;
+  private final SequencedSet<WorkflowKey> requestedKeys = new LinkedHashSet<>();
+
+  /** Completes when the last change that was queued for the workflow has been staged. */
+  private final Map<WorkflowKey, CompletableFuture<Void>> locks = new HashMap<>();
+
+  private boolean isBatchScheduled;
+
+  public HistoryPacker(LeaderSession session, PartitionContext context, PageAllocator allocator) {
+    this.session = session;
+    this.context = context;
+    this.allocator = allocator;
+  }
+
+  public void start() {
+    freeAbandonedPages();
+  }
+
+  /** Call it just before {@code head} is staged, which it can change. */
+  public void requestPackingIfDue(WorkflowKey key, WorkflowHead.Builder head) {
+    // A node of an earlier release could not apply a write of pages.
+    if (head.getUnpackedBytes() >= context.getOptions().packing().minBytes()
+        && context.getDirectory().getFormatVersion() >= FormatVersions.VERSION_4
+        && requestedKeys.size() < MAX_REQUEST_COUNT) {
+      head.clearUnpackedBytes();
+      requestedKeys.add(key);
+      scheduleBatch();
+    }
+  }
+
+  /**
+   * Runs {@code change}, which reads the workflow's transitions and then deletes or replaces some.
+   * Earlier changes have committed when it starts, and no other runs until it completes.
+   */
+  public <T> CompletableFuture<T> runExclusively(
+      WorkflowKey key, Supplier<CompletableFuture<T>> change) {
+    CompletableFuture<Void> lock = new CompletableFuture<>();
+    CompletableFuture<Void> previous = locks.put(key, lock);
+    return (previous == null ? session.awaitCommit() : previous.thenCompose(_ -> session.awaitCommit()))
+        .thenCompose(_ -> change.get())
+        .whenComplete((_, _) -> releaseLock(List.of(key), lock));
+  }
+
+  public void stageRemoval(WorkflowKey key, BlockRemoval removal) {
+    if (hasRows(key)) {
+      removal.stageWrites(session, allocator);
+    }
+  }
+
+  /** Call it in the task that deletes the rows of a deleted namespace, before it does. */
+  public void abandonPages(String namespaceId) {
+    allocator.abandonPages(session, namespaceId);
+    freeAbandonedPages();
+  }
+
+  private void freeAbandonedPages() {
+    if (allocator.freeAbandonedPages(session)) {
+      session.getLoop().schedule(ZEROING_INTERVAL, this::freeAbandonedPages);
+    }
+  }
+
+  private void scheduleBatch() {
+    if (!isBatchScheduled && !requestedKeys.isEmpty()) {
+      isBatchScheduled = true;
+      session
+          .getLoop()
+          .schedule(
+              requestedKeys.size() >= MAX_BATCH_SIZE ? Duration.ZERO : BATCH_DELAY, this::runBatch);
+    }
+  }
+
+  private void runBatch() {
+    CompletableFuture<Void> lock = new CompletableFuture<>();
+    List<WorkflowKey> keys = new ArrayList<>();
+    while (keys.size() < MAX_BATCH_SIZE && !requestedKeys.isEmpty()) {
+      WorkflowKey key = requestedKeys.removeFirst();
+      if (locks.putIfAbsent(key, lock) == null) {
+        keys.add(key);
+      }
+    }
+    int maxPageCount = context.getOptions().packing().maxBlockPageCount();
+    Function<GroupReader, List<PackingPlan>> query =
+        reader ->
+            keys.stream()
+                .map(key -> new PackingPlan(new WorkflowRows(reader, key), maxPageCount))
+                .toList();
+    Futures.handleOrHalt(
+        context.getRuntime(),
+        session.awaitCommit().thenCompose(_ -> session.readBulk(query)),
+        plans -> {
+          plans.forEach(this::stagePlan);
+          finishBatch(keys, lock);
+        },
+        failure -> {
+          Failures.reportFailure(keys, failure);
+          finishBatch(keys, lock);
+        });
+  }
+
+  private void stagePlan(PackingPlan plan) {
+    if (hasRows(plan.getKey())) {
+      plan.stageWrites(session, allocator);
+      context.getMetrics().packedBytes().increment(plan.getContentBytes());
+      if (plan.hasMore()) {
+        requestedKeys.add(plan.getKey());
+      }
+    }
+  }
+
+  private void finishBatch(List<WorkflowKey> keys, CompletableFuture<Void> lock) {
+    releaseLock(keys, lock);
+    isBatchScheduled = false;
+    scheduleBatch();
+  }
+
+  private void releaseLock(List<WorkflowKey> keys, CompletableFuture<Void> lock) {
+    keys.forEach(key -> locks.remove(key, lock));
+    lock.complete(null);
+  }
+
+  /** The rows of a deleted namespace can have vanished since a read. */
+  private boolean hasRows(WorkflowKey key) {
+    NamespaceRecord namespace = context.getDirectory().findById(key.namespaceId());
+    return namespace == null || !namespace.getDeleted();
+  }
+}

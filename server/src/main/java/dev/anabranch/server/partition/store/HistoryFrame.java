@@ -1,0 +1,116 @@
+package dev.anabranch.server.partition.store;
+
+import java.util.List;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.engine.history.TransitionIds;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import static com.google.common.base.Verify.verify;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import java.util.zip.CRC32C;
+
+/**
+ * Transitions of one workflow that were compressed together, as a part of a block's bytes. The
+ * layout is in docs/internals/storage.md. Confined to one thread.
+ */
+public final class HistoryFrame {
+  /** What a frame adds to each transition before compression: its ID and its length. */
+  public static final int RECORD_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  private static final int LENGTH_OFFSET = Integer.BYTES;
+  private static final int CONTENT_LENGTH_OFFSET = 2 * Integer.BYTES;
+  private static final int LAST_ID_OFFSET = 3 * Integer.BYTES;
+  private static final int HEADER_BYTES = LAST_ID_OFFSET + 2 * Long.BYTES;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  // Creating a context costs as much as decompressing a frame.
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  private final byte[] pages;
+private final ByteBuffer block;
+  private final int offset;
+  private final TransitionId lastId;
+
+  private HistoryFrame(byte[] pages, int offset) {
+this.pages = pages;
+this.block = ByteBuffer.wrap(pages);
+    this.offset = offset;
+    this.lastId =
+        TransitionIds.createId(
+            block.getLong(offset + LAST_ID_OFFSET),
+            block.getLong(offset + LAST_ID_OFFSET + Long.BYTES));
+  }
+
+  /** {@code transitions} must not be empty, and must ascend. */
+  public static byte[] encodeFrame(WorkflowKey key, List<TransitionRow> transitions) {
+    ByteBuffer content =
+        ByteBuffer.allocate(
+            transitions.stream().mapToInt(row -> RECORD_HEADER_BYTES + row.length()).sum());
+    for (TransitionRow row : transitions) {
+      content.putLong(row.failoverVersion()).putLong(row.originSequence()).putInt(row.length());
+      content.put(row.bytes(), row.offset(), row.length());
+    }
+    byte[] compressed = COMPRESSOR.get().compress(content.array());
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + compressed.length);
+    frame.position(LENGTH_OFFSET).putInt(frame.capacity()).putInt(content.capacity());
+    frame.putLong(transitions.getLast().failoverVersion());
+    frame.putLong(transitions.getLast().originSequence()).put(compressed);
+    byte[] keyBytes = WorkflowRows.getHeadKey(key);
+    return frame.putInt(0, computeChecksum(keyBytes, frame.array(), 0, frame.capacity())).array();
+  }
+
+  /** Returns the frames in the first {@code byteCount} bytes of {@code pages}, in order. */
+  static List<HistoryFrame> splitFrames(WorkflowKey key, byte[] pages, int byteCount) {
+    List<HistoryFrame> frames = new ArrayList<>();
+    ByteBuffer block = ByteBuffer.wrap(pages);
+    byte[] keyBytes = WorkflowRows.getHeadKey(key);
+    for (int offset = 0; offset < byteCount; ) {
+      int length = block.getInt(offset + LENGTH_OFFSET);
+      verify(
+          length > HEADER_BYTES
+              && length <= byteCount - offset
+              && block.getInt(offset) == computeChecksum(keyBytes, pages, offset, length),
+          "a history block of workflow %s has no frame of that workflow at offset %s",
+          key,
+          offset);
+      frames.add(new HistoryFrame(pages, offset));
+      offset += length;
+    }
+    return frames;
+  }
+
+  TransitionId getLastId() {
+    return lastId;
+  }
+
+  List<TransitionRow> decodeTransitions() {
+    byte[] bytes = new byte[block.getInt(offset + CONTENT_LENGTH_OFFSET)];
+    int compressedLength = block.getInt(offset + LENGTH_OFFSET) - HEADER_BYTES;
+    DECOMPRESSOR
+        .get()
+        .decompressByteArray(
+            bytes, 0, bytes.length, pages, offset + HEADER_BYTES, compressedLength);
+    List<TransitionRow> transitions = new ArrayList<>();
+    for (ByteBuffer content = ByteBuffer.wrap(bytes); content.hasRemaining(); ) {
+      long failoverVersion = content.getLong();
+      long originSequence = content.getLong();
+      int length = content.getInt();
+      transitions.add(
+          new TransitionRow(failoverVersion, originSequence, bytes, content.position(), length));
+      content.position(content.position() + length);
+    }
+    return transitions;
+  }
+
+  /** Covers the workflow's key, so that no workflow can read the pages of another. */
+  private static int computeChecksum(byte[] keyBytes, byte[] frame, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(keyBytes);
+    checksum.update(frame, offset + LENGTH_OFFSET, length - LENGTH_OFFSET);
+    return (int) checksum.getValue();
+  }
+}
