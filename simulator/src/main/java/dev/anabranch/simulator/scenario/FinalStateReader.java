@@ -1,5 +1,6 @@
 package dev.anabranch.simulator.scenario;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.rpc.Code;
@@ -101,11 +102,13 @@ final class FinalStateReader {
   /** After a timeout, the invariant of replica agreement names the replica that has not settled. */
   private static Map<NodeId, KeyValueReader> awaitSettledStores(
       Scenario scenario, SimulatedSite site, int partitionCount) {
-    scenario.tryWaitUntil(
-        Scheduler.DEFAULT_TIMEOUT,
-        () -> ReplicaAgreementInvariant.findUnsettledReplica(getStores(site)).isEmpty());
-    PageComparison.comparePages(scenario.getScheduler(), site, partitionCount);
-    return getStores(site);
+    BooleanSupplier isSettled =
+() -> ReplicaAgreementInvariant.findUnsettledReplica(getStores(site)).isEmpty();
+scenario.tryWaitUntil(Scheduler.DEFAULT_TIMEOUT, isSettled);
+PageComparison.comparePages(scenario.getScheduler(), site, partitionCount);
+// The comparison takes virtual time, in which a partition can write again.
+scenario.tryWaitUntil(Scheduler.DEFAULT_TIMEOUT, isSettled);
+return getStores(site);
   }
 
   private static Map<NodeId, KeyValueReader> getStores(SimulatedSite site) {
