@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Compacts the whole store once the deleted values amount to a quarter of its size. RocksDB
+ * Compacts the whole store once deletions exceed writes by a quarter of its size. RocksDB
  * compacts only in response to writes, so an idle node would otherwise keep that space.
  */
 final class RocksReclaimer implements AutoCloseable {
@@ -65,6 +65,11 @@ final class RocksReclaimer implements AutoCloseable {
       isScheduled = true;
       var _ = executor.schedule(this::compactStore, DELAY_SECONDS, TimeUnit.SECONDS);
     }
+  }
+
+  /** Writes cause compactions, which free as much. A busy node also deletes all that it packs. */
+  synchronized void addWrittenBytes(long byteCount) {
+    obsoleteBytes = Math.max(0, obsoleteBytes - byteCount);
   }
 
   /** Returns the size of the store at the start of the running compaction, or 0 without one. */

@@ -137,7 +137,7 @@ public final class HistoryBlocks {
     }
     if (!block.equals(cachedBlock)) {
       byte[] pages = reader.readPages(block.getFirstPageIndex(), countPages(block.getByteCount()));
-      cachedFrames = HistoryFrame.splitFrames(key, pages, block.getByteCount());
+      cachedFrames = HistoryFrame.splitFrames(key, block, pages);
       cachedBlock = block;
     }
     return cachedFrames;

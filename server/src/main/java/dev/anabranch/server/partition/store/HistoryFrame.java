@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition.store;
 
+import dev.anabranch.cluster.pages.CorruptPagesException;
+import dev.anabranch.protocol.partition.HistoryBlock;
 import java.util.List;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.engine.history.TransitionIds;
@@ -63,20 +65,18 @@ this.block = ByteBuffer.wrap(pages);
     return frame.putInt(0, computeChecksum(keyBytes, frame.array(), 0, frame.capacity())).array();
   }
 
-  /** Returns the frames in the first {@code byteCount} bytes of {@code pages}, in order. */
-  static List<HistoryFrame> splitFrames(WorkflowKey key, byte[] pages, int byteCount) {
+  /** Returns the frames of {@code location}, whose used pages are {@code pages}, in order. */
+static List<HistoryFrame> splitFrames(WorkflowKey key, HistoryBlock location, byte[] pages) {
+int byteCount = location.getByteCount();
     List<HistoryFrame> frames = new ArrayList<>();
     ByteBuffer block = ByteBuffer.wrap(pages);
     byte[] keyBytes = WorkflowRows.getHeadKey(key);
     for (int offset = 0; offset < byteCount; ) {
       int length = block.getInt(offset + LENGTH_OFFSET);
-      verify(
-          length > HEADER_BYTES
-              && length <= byteCount - offset
-              && block.getInt(offset) == computeChecksum(keyBytes, pages, offset, length),
-          "a history block of workflow %s has no frame of that workflow at offset %s",
-          key,
-          offset);
+      if (length <= HEADER_BYTES || length > byteCount - offset
+|| block.getInt(offset) != computeChecksum(keyBytes, pages, offset, length)) {
+throw new CorruptPagesException(location.getFirstPageIndex(), HistoryBlocks.countPages(byteCount));
+}
       frames.add(new HistoryFrame(pages, offset));
       offset += length;
     }
