@@ -52,7 +52,11 @@ public final class VirtualMachine {
     return clock;
   }
 
-  public VirtualDisk getDisk() {
+  public Scheduler getScheduler() {
+return scheduler;
+}
+
+public VirtualDisk getDisk() {
     return disk;
   }
 

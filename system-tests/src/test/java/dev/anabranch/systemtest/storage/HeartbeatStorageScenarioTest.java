@@ -86,8 +86,9 @@ final class HeartbeatStorageScenarioTest extends MemoryFixture {
     assertThat(countStoredBytes()).isLessThan(20L * DETAIL_BYTES);
   }
 
-  private long countStoredBytes() {
-    long[] storedBytes = {0};
+  /** Counts packed transitions with their size before compression. */
+private long countStoredBytes() {
+    long[] storedBytes = {east.getCounterTotal("anabranch.partition.packed.bytes")};
     east.getNodes()
         .getFirst()
         .getMachine()
