@@ -29,7 +29,7 @@ public final class Coverage {
           .put("history.purges", "anabranch.retention.purges")
           .put("history.trees-reclaimed", "anabranch.retention.trees.reclaimed")
           .put("server.packed-bytes", "anabranch.partition.packed.bytes")
-.put("server.cache-misses", "anabranch.partition.loads")
+          .put("server.cache-misses", "anabranch.partition.loads")
           .put("server.disk-cache-hits", "anabranch.partition.disk.cache.hits")
           .put("server.disk-cache-errors", "anabranch.partition.disk.cache.errors")
           .put("server.tasks-from-backlog", "anabranch.matching.indexed")

@@ -1,12 +1,12 @@
 package dev.anabranch.simulator;
 
-import dev.anabranch.server.partition.context.PackingOptions;
 import static dev.anabranch.simulator.WeightedChoice.drawUniformly;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.partition.context.PackingOptions;
 import dev.anabranch.server.partition.context.PartitionOptions;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.worker.Step;
@@ -76,7 +76,7 @@ final class DeploymentGenerator {
     return new PartitionOptions(
         drawUniformly(random, List.of(0, 16 << 10, 64 << 20)),
         drawUniformly(random, List.of(0, 32 << 10, 64 << 20)),
-PACKING_OPTIONS.get(Math.floorMod(seed, PACKING_OPTIONS.size())),
+        PACKING_OPTIONS.get(Math.floorMod(seed, PACKING_OPTIONS.size())),
         drawUniformly(random, List.of(256, 2 << 10, 64 << 10)),
         drawUniformly(random, List.of(2, 1024)),
         true,

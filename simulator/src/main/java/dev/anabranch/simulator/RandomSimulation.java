@@ -95,7 +95,8 @@ public final class RandomSimulation {
   private void runPhases() {
     ScenarioOptions options =
         DeploymentGenerator.withDiskTrustOfSeed(
-            DeploymentGenerator.generateOptions(scheduler.getSeed(), random).withSeed(scheduler.getSeed()));
+            DeploymentGenerator.generateOptions(scheduler.getSeed(), random)
+                .withSeed(scheduler.getSeed()));
     reclaimsTombstones =
         allowsShortTombstoneRetention && DeploymentGenerator.hasShortTombstoneRetention(options);
     if (!allowsShortTombstoneRetention) {

@@ -1,16 +1,15 @@
 package dev.anabranch.simulator;
 
-import dev.anabranch.cluster.storage.KeyParser;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.replication.LogDescriptor;
-import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.environment.Route;
@@ -87,12 +86,12 @@ record SnapshotSourceLoss(Scenario scenario, List<SimulatedSite> survivors, Cove
               new byte[] {-1},
               (key, _) -> {
                 if (PartitionRows.isInTable(key, PartitionTable.TRANSITION)
-|| PartitionRows.isInTable(key, PartitionTable.HISTORY_BLOCK)) {
-KeyParser fields = PartitionRows.parseKey(key);
-fields.readString();
-fields.readInt();
-storedWorkflowIds.add(fields.readString());
-}
+                    || PartitionRows.isInTable(key, PartitionTable.HISTORY_BLOCK)) {
+                  KeyParser fields = PartitionRows.parseKey(key);
+                  fields.readString();
+                  fields.readInt();
+                  storedWorkflowIds.add(fields.readString());
+                }
                 return true;
               });
     }

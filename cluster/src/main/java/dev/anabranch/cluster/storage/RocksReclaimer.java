@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Compacts the whole store once deletions exceed writes by a quarter of its size. RocksDB
- * compacts only in response to writes, so an idle node would otherwise keep that space.
+ * Compacts the whole store once deletions exceed writes by a quarter of its size. RocksDB compacts
+ * only in response to writes, so an idle node would otherwise keep that space.
  */
 final class RocksReclaimer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RocksReclaimer.class);

@@ -114,7 +114,7 @@ public final class RocksStore implements AppendableStore, MeterBinder {
       runOnDatabase(
           () -> {
             database.write(writeOptions, writeBatch);
-reclaimer.addWrittenBytes(writeBatch.getDataSize());
+            reclaimer.addWrittenBytes(writeBatch.getDataSize());
             sampleCompactionDebt();
           });
     }

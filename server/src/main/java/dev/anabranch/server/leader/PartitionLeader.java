@@ -1,6 +1,5 @@
 package dev.anabranch.server.leader;
 
-import dev.anabranch.server.partition.store.PageAllocator;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -15,6 +14,7 @@ import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.cache.UnsealedSlots;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.retention.PartitionRetention;
+import dev.anabranch.server.partition.store.PageAllocator;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.timer.TimerIndex;
 import java.util.ArrayList;
@@ -36,7 +36,8 @@ public final class PartitionLeader implements GroupLeader {
 
   private record StoredState(
       Map<String, Long> timerWatermarks,
-      Multimap<WorkflowKey, Integer> unsealedSlots, PageAllocator allocator,
+      Multimap<WorkflowKey, Integer> unsealedSlots,
+      PageAllocator allocator,
       long lastRollbackSequence) {}
 
   private PartitionLeader(
@@ -52,7 +53,8 @@ public final class PartitionLeader implements GroupLeader {
             context,
             replication.getServices(),
             stored.timerWatermarks(),
-            stored.unsealedSlots(), stored.allocator());
+            stored.unsealedSlots(),
+            stored.allocator());
     reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());
     retention =
         new PartitionRetention(
@@ -83,7 +85,8 @@ public final class PartitionLeader implements GroupLeader {
             reader ->
                 new StoredState(
                     TimerIndex.readWatermarks(reader),
-                    UnsealedSlots.readSlots(reader), PageAllocator.readBitmaps(reader),
+                    UnsealedSlots.readSlots(reader),
+                    PageAllocator.readBitmaps(reader),
                     PartitionReconciliation.readLastRollbackSequence(reader)));
     return PartitionReplication.open(session, replicationContext, epochs)
         .thenCombine(

@@ -1,6 +1,5 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.server.partition.packing.RemovableDetails;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -10,6 +9,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.ActivityHeartbeatRecorded;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.partition.packing.RemovableDetails;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,11 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
-import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;

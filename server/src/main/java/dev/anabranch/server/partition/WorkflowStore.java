@@ -1,7 +1,5 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.server.partition.store.PageAllocator;
-import dev.anabranch.server.partition.packing.HistoryPacker;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
@@ -18,7 +16,9 @@ import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.pacing.BackgroundLoads;
 import dev.anabranch.server.partition.pacing.BackgroundPacer;
 import dev.anabranch.server.partition.pacing.LoadQueue;
+import dev.anabranch.server.partition.packing.HistoryPacker;
 import dev.anabranch.server.partition.store.Failures;
+import dev.anabranch.server.partition.store.PageAllocator;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import dev.anabranch.server.partition.timer.TimerIndex;
@@ -43,7 +43,7 @@ public final class WorkflowStore implements Partition {
   private final WorkflowCache cache;
   private final WorkflowWaiters waiters;
   private final HistoryPacker packer;
-private final HeadWriter headWriter;
+  private final HeadWriter headWriter;
   private final WorkflowWriter writer;
   private final HeadOperations heads;
   private final OperationQueues queues;
@@ -63,7 +63,8 @@ private final HeadWriter headWriter;
       PartitionContext context,
       ReplicationServices replication,
       Map<String, Long> timerWatermarks,
-      Multimap<WorkflowKey, Integer> unsealedSlots, PageAllocator allocator) {
+      Multimap<WorkflowKey, Integer> unsealedSlots,
+      PageAllocator allocator) {
     this.session = session;
     this.context = context;
     this.replication = replication;
@@ -73,7 +74,7 @@ private final HeadWriter headWriter;
     waiters = new WorkflowWaiters(session, this::readWorkflow);
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
     packer = new HistoryPacker(session, context, allocator);
-headWriter = new HeadWriter(session, context, cache, timerIndex, slots, packer);
+    headWriter = new HeadWriter(session, context, cache, timerIndex, slots, packer);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
     writer.addListener((change, _) -> context.getStepMetrics().recordOutcomes(change));
     heads = new HeadOperations(session, writer, headWriter);
@@ -92,7 +93,7 @@ headWriter = new HeadWriter(session, context, cache, timerIndex, slots, packer);
     context.addSessions(1);
     timerService.start();
     headWriter.start();
-packer.start();
+    packer.start();
   }
 
   public void close() {
@@ -202,10 +203,10 @@ packer.start();
   }
 
   public HistoryPacker getPacker() {
-return packer;
-}
+    return packer;
+  }
 
-public HeadOperations getHeads() {
+  public HeadOperations getHeads() {
     return heads;
   }
 

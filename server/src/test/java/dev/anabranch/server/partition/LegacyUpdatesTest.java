@@ -1,9 +1,9 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.cluster.pages.GroupReader;
-import dev.anabranch.cluster.pages.MemoryPages;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.pages.MemoryPages;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -33,7 +33,11 @@ class LegacyUpdatesTest {
     request.getInputBuilder().setName("approve");
     InputReceipt chain = InputReceipt.newBuilder().setFirstRunId("run-3").build();
 
-    assertThat(LegacyUpdates.deriveRows(new WorkflowRows(GroupReader.combineReaders(store, new MemoryPages()), KEY), request.build(), chain))
+    assertThat(
+            LegacyUpdates.deriveRows(
+                new WorkflowRows(GroupReader.combineReaders(store, new MemoryPages()), KEY),
+                request.build(),
+                chain))
         .map(InputOccurrence::getUpdateReceipt)
         .map(receipt -> receipt.getInputId() + " " + receipt.getFirstRunId())
         .containsExactly("update/run-1/id ", "update/run-3/id run-3");

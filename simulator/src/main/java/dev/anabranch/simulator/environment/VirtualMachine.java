@@ -53,10 +53,10 @@ public final class VirtualMachine {
   }
 
   public Scheduler getScheduler() {
-return scheduler;
-}
+    return scheduler;
+  }
 
-public VirtualDisk getDisk() {
+  public VirtualDisk getDisk() {
     return disk;
   }
 

@@ -73,7 +73,7 @@ public final class InvariantMonitor implements WorkerListener {
             new VisibilityInvariant(),
             new WellFormedHistoryInvariant(),
             new StateFoldInvariant(ledger),
-new PageAllocationInvariant(),
+            new PageAllocationInvariant(),
             new ExpectedErrorInvariant(),
             new ConvergenceInvariant(),
             agreementInvariant,

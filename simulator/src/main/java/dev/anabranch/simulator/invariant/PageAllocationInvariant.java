@@ -1,22 +1,23 @@
 package dev.anabranch.simulator.invariant;
 
-import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.simulator.ledger.PartitionRows;
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.primitives.Shorts;
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.simulator.ledger.StoredReplicas;
-import dev.anabranch.server.partition.store.PartitionTable;
-import com.google.common.primitives.Shorts;
-import java.util.stream.IntStream;
-import com.google.protobuf.ByteString;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.anabranch.server.partition.store.WorkflowRows;
-import java.util.function.BiConsumer;
-import dev.anabranch.server.partition.store.WorkflowKey;
-import static com.google.common.base.Verify.verify;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.partition.HistoryBlock;
+import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import dev.anabranch.simulator.ledger.PartitionRows;
+import dev.anabranch.simulator.ledger.StoredReplicas;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * In every replica, each history block belongs to a stored workflow, no two share a page, and the
@@ -33,7 +34,10 @@ final class PageAllocationInvariant implements Invariant {
               (node, store) ->
                   StoredReplicas.readAppliedStates(store).entrySet().stream()
                       .filter(replica -> !replica.getValue().hasTransfer())
-                      .map(replica -> PartitionRows.getPartitionIndex(Shorts.toByteArray(replica.getKey().shortValue())))
+                      .map(
+                          replica ->
+                              PartitionRows.getPartitionIndex(
+                                  Shorts.toByteArray(replica.getKey().shortValue())))
                       .filter(partitionIndex -> partitionIndex >= 0)
                       .forEach(partitionIndex -> checkReplica(node, store, partitionIndex)));
     }
@@ -59,7 +63,8 @@ final class PageAllocationInvariant implements Invariant {
               PartitionRows.parseRow(HistoryBlock.parser(), ByteString.copyFrom(value));
           IntStream.range(0, block.getPageCount())
               .forEach(
-                  offset -> addOwner(node, blockOwners, block.getFirstPageIndex() + offset, namespaceId));
+                  offset ->
+                      addOwner(node, blockOwners, block.getFirstPageIndex() + offset, namespaceId));
         });
     Map<Integer, String> bitmapOwners = new TreeMap<>();
     scanTable(

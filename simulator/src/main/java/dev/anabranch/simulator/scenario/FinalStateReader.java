@@ -1,6 +1,5 @@
 package dev.anabranch.simulator.scenario;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.rpc.Code;
@@ -24,6 +23,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** Reads what each site reports about a namespace, through the same API as a user. */
 final class FinalStateReader {
@@ -103,12 +103,12 @@ final class FinalStateReader {
   private static Map<NodeId, KeyValueReader> awaitSettledStores(
       Scenario scenario, SimulatedSite site, int partitionCount) {
     BooleanSupplier isSettled =
-() -> ReplicaAgreementInvariant.findUnsettledReplica(getStores(site)).isEmpty();
-scenario.tryWaitUntil(Scheduler.DEFAULT_TIMEOUT, isSettled);
-PageComparison.comparePages(scenario.getScheduler(), site, partitionCount);
-// The comparison takes virtual time, in which a partition can write again.
-scenario.tryWaitUntil(Scheduler.DEFAULT_TIMEOUT, isSettled);
-return getStores(site);
+        () -> ReplicaAgreementInvariant.findUnsettledReplica(getStores(site)).isEmpty();
+    scenario.tryWaitUntil(Scheduler.DEFAULT_TIMEOUT, isSettled);
+    PageComparison.comparePages(scenario.getScheduler(), site, partitionCount);
+    // The comparison takes virtual time, in which a partition can write again.
+    scenario.tryWaitUntil(Scheduler.DEFAULT_TIMEOUT, isSettled);
+    return getStores(site);
   }
 
   private static Map<NodeId, KeyValueReader> getStores(SimulatedSite site) {

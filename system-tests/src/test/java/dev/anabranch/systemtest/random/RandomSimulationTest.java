@@ -50,7 +50,7 @@ final class RandomSimulationTest {
           "server.cache-misses",
           "server.checkpoints",
           "server.disk-cache-hits",
-"server.packed-bytes",
+          "server.packed-bytes",
           "server.tasks-from-backlog");
 
   @Test

@@ -87,7 +87,7 @@ final class HeartbeatStorageScenarioTest extends MemoryFixture {
   }
 
   /** Counts packed transitions with their size before compression. */
-private long countStoredBytes() {
+  private long countStoredBytes() {
     long[] storedBytes = {east.getCounterTotal("anabranch.partition.packed.bytes")};
     east.getNodes()
         .getFirst()

@@ -1,11 +1,10 @@
 package dev.anabranch.server.leader.migration;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
 import dev.anabranch.engine.versioning.VersioningApplier;

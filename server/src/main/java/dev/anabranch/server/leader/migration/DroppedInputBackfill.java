@@ -1,12 +1,11 @@
 package dev.anabranch.server.leader.migration;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.partition.InputOccurrence;

@@ -1,10 +1,9 @@
 package dev.anabranch.server.leader.migration;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.server.partition.WorkflowStore;

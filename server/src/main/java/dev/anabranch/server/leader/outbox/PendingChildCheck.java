@@ -1,13 +1,12 @@
 package dev.anabranch.server.leader.outbox;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.child.ChildRestarts;
 import dev.anabranch.protocol.ApiException;

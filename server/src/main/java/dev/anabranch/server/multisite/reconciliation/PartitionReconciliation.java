@@ -2,7 +2,6 @@ package dev.anabranch.server.multisite.reconciliation;
 
 import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.BoundedMap;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;

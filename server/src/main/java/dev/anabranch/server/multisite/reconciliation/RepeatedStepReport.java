@@ -2,7 +2,6 @@ package dev.anabranch.server.multisite.reconciliation;
 
 import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.reconciliation.TrackedStep;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;

@@ -2,7 +2,6 @@ package dev.anabranch.server.multisite.reconciliation;
 
 import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import java.time.Duration;
 import java.util.function.BiFunction;

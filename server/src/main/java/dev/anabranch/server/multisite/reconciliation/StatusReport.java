@@ -1,7 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
 import dev.anabranch.cluster.pages.GroupReader;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.protocol.reconciliation.QuarantinedWorkflow;

@@ -1,8 +1,7 @@
 package dev.anabranch.server.multisite.reconciliation;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.protocol.partition.WorkflowHead;

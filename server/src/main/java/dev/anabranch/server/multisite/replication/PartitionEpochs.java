@@ -1,6 +1,5 @@
 package dev.anabranch.server.multisite.replication;
 
-import dev.anabranch.server.partition.store.PageAllocator;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -9,6 +8,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.StoredEpoch;
 import dev.anabranch.server.namespace.NamespaceEpochs;
+import dev.anabranch.server.partition.store.PageAllocator;
 import dev.anabranch.server.partition.store.PartitionTable;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +62,6 @@ public final class PartitionEpochs {
     epochsByNamespace.values().removeIf(StoredEpoch::getDropped);
     return leader.awaitCommit().thenApply(_ -> this);
   }
-
 
   /** Returns whether the rows are known to belong to the namespace's current epoch. */
   boolean isCurrent(String namespaceId) {

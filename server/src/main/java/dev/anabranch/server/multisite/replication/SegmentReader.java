@@ -1,28 +1,28 @@
 package dev.anabranch.server.multisite.replication;
 
-import dev.anabranch.cluster.pages.GroupReader;
-import java.util.Map;
-import dev.anabranch.cluster.runtime.BoundedMap;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Concatenates consecutive segments of one origin log, up to a size. Used once, by one thread. */
 final class SegmentReader {
-private static final int MAX_RECENT_WORKFLOW_COUNT = 16;
+  private static final int MAX_RECENT_WORKFLOW_COUNT = 16;
 
   private final LogSegment.Builder merged = LogSegment.newBuilder();
-  
-/** A step has several transitions close together in the log, and a block read serves them all. */
-private final Map<WorkflowKey, WorkflowRows> recentRows = BoundedMap.createFifoMap(MAX_RECENT_WORKFLOW_COUNT);
 
-private long remainingBytes;
+  /** A step has several transitions close together in the log, and a block read serves them all. */
+  private final Map<WorkflowKey, WorkflowRows> recentRows =
+      BoundedMap.createFifoMap(MAX_RECENT_WORKFLOW_COUNT);
+
+  private long remainingBytes;
   private @Nullable Watermark unreadableThrough;
 
   SegmentReader(int maxBytes) {
@@ -49,7 +49,10 @@ private long remainingBytes;
         continue;
       }
       WorkflowKey workflow = new WorkflowKey(namespaceId, entry.getWorkflowId());
-      byte[] transition = recentRows.computeIfAbsent(workflow, _ -> new WorkflowRows(reader, workflow)).findTransitionRow(id.build());
+      byte[] transition =
+          recentRows
+              .computeIfAbsent(workflow, _ -> new WorkflowRows(reader, workflow))
+              .findTransitionRow(id.build());
       if (transition == null) {
         unreadableThrough = stored.getEnd();
         return false;

@@ -1,6 +1,5 @@
 package dev.anabranch.server.partition.cache;
 
-import dev.anabranch.server.partition.packing.HistoryPacker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
@@ -9,6 +8,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
+import dev.anabranch.server.partition.packing.HistoryPacker;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import dev.anabranch.server.partition.timer.TimerIndex;
@@ -51,7 +51,7 @@ public final class HeadWriter {
   private final WorkflowCache cache;
   private final TimerIndex timers;
   private final UnsealedSlots slots;
- private final HistoryPacker packer;
+  private final HistoryPacker packer;
   private final Map<WorkflowKey, PendingHead> pendingHeads = new LinkedHashMap<>();
   private final List<PendingHead> changedHeads = new ArrayList<>();
   private boolean isSweepScheduled;
@@ -78,8 +78,9 @@ public final class HeadWriter {
       PartitionContext context,
       WorkflowCache cache,
       TimerIndex timers,
-      UnsealedSlots slots, HistoryPacker packer) {
-this.packer = packer;
+      UnsealedSlots slots,
+      HistoryPacker packer) {
+    this.packer = packer;
     this.session = session;
     this.context = context;
     this.cache = cache;
@@ -164,7 +165,7 @@ this.packer = packer;
       session.delete(headKey);
     } else {
       packer.requestPackingIfDue(entry.getKey(), entry.getHeadBuilder());
- byte[] row = entry.buildHeadRow().toByteArray();
+      byte[] row = entry.buildHeadRow().toByteArray();
       session.put(headKey, row);
       entry.countHeadElements(row);
     }

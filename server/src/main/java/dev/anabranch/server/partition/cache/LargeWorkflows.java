@@ -1,11 +1,10 @@
 package dev.anabranch.server.partition.cache;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.MemoryBudget.Reservation;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.context.PartitionContext;

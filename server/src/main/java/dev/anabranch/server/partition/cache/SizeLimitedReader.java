@@ -1,7 +1,6 @@
 package dev.anabranch.server.partition.cache;
 
 import dev.anabranch.cluster.pages.GroupReader;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import org.jspecify.annotations.Nullable;
 
 /** Aborts a query before it parses values beyond a total size. Confined to the query's thread. */
@@ -37,12 +36,12 @@ final class SizeLimitedReader implements GroupReader {
   }
 
   @Override
-public byte[] readPages(long firstPageIndex, int pageCount) {
-countBytes(pageCount * PAGE_BYTES);
-return base.readPages(firstPageIndex, pageCount);
-}
+  public byte[] readPages(long firstPageIndex, int pageCount) {
+    countBytes(pageCount * PAGE_BYTES);
+    return base.readPages(firstPageIndex, pageCount);
+  }
 
-private SliceVisitor wrapVisitor(RowVisitor visitor) {
+  private SliceVisitor wrapVisitor(RowVisitor visitor) {
     return (key, bytes, offset, length) -> {
       countBytes(length);
       return visitor.visitSlice(key, bytes, offset, length);

@@ -1,11 +1,10 @@
 package dev.anabranch.server.partition.cache;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.entry.WorkflowEntry;

@@ -7,5 +7,5 @@ package dev.anabranch.server.partition.context;
  * @param maxBlockPageCount a power of two up to 16
  */
 public record PackingOptions(int minBytes, int maxBlockPageCount) {
-  public static final PackingOptions DEFAULTS = new PackingOptions(Integer.getInteger("pack", 32 << 10), 16);
+  public static final PackingOptions DEFAULTS = new PackingOptions(32 << 10, 16);
 }

@@ -29,7 +29,15 @@ public record PartitionOptions(
 
   public static final PartitionOptions DEFAULTS =
       new PartitionOptions(
-          128L << 20, 1L << 30, PackingOptions.DEFAULTS, 64 << 10, 1024, true, true, Duration.ofHours(24), 128L << 20);
+          128L << 20,
+          1L << 30,
+          PackingOptions.DEFAULTS,
+          64 << 10,
+          1024,
+          true,
+          true,
+          Duration.ofHours(24),
+          128L << 20);
 
   public PartitionOptions withCacheBytes(long bytes) {
     return new PartitionOptions(
@@ -58,7 +66,16 @@ public record PartitionOptions(
   }
 
   public PartitionOptions withPacking(PackingOptions options) {
-    return new PartitionOptions(cacheBytes, diskCacheBytes, options, checkpointIntervalBytes, timerBatchSize, pacing, rebuildFromCheckpoints, tombstoneRetention, largeWorkBytes);
+    return new PartitionOptions(
+        cacheBytes,
+        diskCacheBytes,
+        options,
+        checkpointIntervalBytes,
+        timerBatchSize,
+        pacing,
+        rebuildFromCheckpoints,
+        tombstoneRetention,
+        largeWorkBytes);
   }
 
   public PartitionOptions withPacing(boolean enabled) {

@@ -229,7 +229,7 @@ public final class WorkflowEntry {
 
   void addFoldedBytes(long byteCount) {
     bytesSinceHead += byteCount;
- head.setUnpackedBytes(Ints.saturatedCast(head.getUnpackedBytes() + byteCount));
+    head.setUnpackedBytes(Ints.saturatedCast(head.getUnpackedBytes() + byteCount));
     head.setBytesSinceCheckpoint(head.getBytesSinceCheckpoint() + byteCount);
   }
 

@@ -1,7 +1,6 @@
 package dev.anabranch.server.partition.history;
 
 import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;

@@ -1,18 +1,19 @@
 package dev.anabranch.server.partition.packing;
 
-import dev.anabranch.protocol.partition.HistoryBlock;
-import java.util.List;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.server.partition.store.PageAllocator;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
-import dev.anabranch.server.partition.store.TransitionRow;
-import dev.anabranch.server.partition.store.HistoryBlocks;
-import java.util.Map;
-import dev.anabranch.server.partition.store.WorkflowRows;
-import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.HistoryBlock;
+import dev.anabranch.server.partition.store.HistoryBlocks;
+import dev.anabranch.server.partition.store.PageAllocator;
+import dev.anabranch.server.partition.store.TransitionRow;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Frees one history block, and turns the transitions that remain back into rows. Read and stage it
  * within one {@link HistoryPacker#runExclusively}.
@@ -58,11 +59,9 @@ public final class BlockRemoval {
     return transitions.containsKey(id);
   }
 
-
   public void discardTransition(TransitionId id) {
     transitions.remove(id);
   }
-
 
   public void discardTransitionsThrough(TransitionId lastId) {
     transitions.keySet().removeIf(id -> !TransitionIds.isAfter(id, lastId));

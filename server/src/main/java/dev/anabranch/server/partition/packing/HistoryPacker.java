@@ -1,26 +1,27 @@
 package dev.anabranch.server.partition.packing;
 
-import java.util.List;
-import dev.anabranch.server.partition.store.PageAllocator;
-import java.util.function.Supplier;
-import dev.anabranch.protocol.partition.WorkflowHead;
-import java.util.LinkedHashSet;
-import dev.anabranch.protocol.FormatVersions;
-import java.util.HashMap;
-import dev.anabranch.server.partition.store.WorkflowKey;
-import java.util.ArrayList;
+import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.pages.GroupReader;
-import dev.anabranch.server.partition.store.Failures;
-import java.util.function.Function;
-import java.time.Duration;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.server.partition.context.PartitionContext;
+import dev.anabranch.server.partition.store.Failures;
+import dev.anabranch.server.partition.store.PageAllocator;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import dev.anabranch.server.partition.store.WorkflowRows;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.server.partition.context.PartitionContext;
-import dev.anabranch.cluster.consensus.LeaderSession;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
 /**
  * Moves transitions from rows to history blocks, off the path of any request. Confined to the
  * session's loop. See journal/history-blocks.md.
@@ -74,7 +75,9 @@ public final class HistoryPacker {
       WorkflowKey key, Supplier<CompletableFuture<T>> change) {
     CompletableFuture<Void> lock = new CompletableFuture<>();
     CompletableFuture<Void> previous = locks.put(key, lock);
-    return (previous == null ? session.awaitCommit() : previous.thenCompose(_ -> session.awaitCommit()))
+    return (previous == null
+            ? session.awaitCommit()
+            : previous.thenCompose(_ -> session.awaitCommit()))
         .thenCompose(_ -> change.get())
         .whenComplete((_, _) -> releaseLock(List.of(key), lock));
   }

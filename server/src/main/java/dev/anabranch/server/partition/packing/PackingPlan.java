@@ -1,20 +1,20 @@
 package dev.anabranch.server.partition.packing;
 
-import dev.anabranch.protocol.partition.HistoryBlock;
-import dev.anabranch.server.partition.store.HistoryFrame;
-import java.util.List;
-import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.server.partition.store.PageAllocator;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.cluster.pages.PageReader;
-import dev.anabranch.server.partition.store.TransitionRow;
-import dev.anabranch.server.partition.store.HistoryBlocks;
-import dev.anabranch.server.partition.store.WorkflowRows;
-import dev.anabranch.server.partition.store.WorkflowKey;
-import java.util.ArrayList;
-import dev.anabranch.cluster.consensus.LeaderSession;
-import com.google.common.primitives.Bytes;
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Bytes;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.pages.PageReader;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.HistoryBlock;
+import dev.anabranch.server.partition.store.HistoryBlocks;
+import dev.anabranch.server.partition.store.HistoryFrame;
+import dev.anabranch.server.partition.store.PageAllocator;
+import dev.anabranch.server.partition.store.TransitionRow;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Appends a workflow's oldest unpacked transitions to its open block, as one frame. It is read and

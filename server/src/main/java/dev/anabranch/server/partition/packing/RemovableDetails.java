@@ -1,12 +1,13 @@
 package dev.anabranch.server.partition.packing;
 
-import java.io.IOException;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.transition.Transition;
-import com.google.protobuf.WireFormat;
-import dev.anabranch.server.partition.store.TransitionRow;
-import com.google.protobuf.CodedInputStream;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.partition.store.TransitionRow;
+import java.io.IOException;
+
 /**
  * Recognizes the transitions whose heartbeat details or rejected arguments can be removed later.
  * They stay rows, because that removal would otherwise rewrite a block.
@@ -30,7 +31,8 @@ public final class RemovableDetails {
       return false;
     } catch (IOException exception) {
       throw new IllegalStateException(
-          "the stored transition " + TransitionIds.formatId(row.getId()) + " is invalid", exception);
+          "the stored transition " + TransitionIds.formatId(row.getId()) + " is invalid",
+          exception);
     }
   }
 

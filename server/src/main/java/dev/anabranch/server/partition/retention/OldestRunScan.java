@@ -1,11 +1,8 @@
 package dev.anabranch.server.partition.retention;
 
-import dev.anabranch.server.partition.store.TransitionRow;
-import java.util.ArrayList;
-import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
@@ -17,9 +14,10 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
-import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.TransitionRow;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -131,7 +131,7 @@ public final class PartitionRetention {
 
   private void deleteRows(String namespaceId) {
     store.getCache().clearDiskCache();
-store.getPacker().abandonPages(namespaceId);
+    store.getPacker().abandonPages(namespaceId);
     for (PartitionTable table : PartitionTable.values()) {
       if (!REPLICATION_TABLES.contains(table)) {
         KeyBuilder prefix = table.startKey().addString(namespaceId);

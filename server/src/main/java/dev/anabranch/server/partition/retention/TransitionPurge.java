@@ -1,21 +1,15 @@
 package dev.anabranch.server.partition.retention;
 
-import dev.anabranch.protocol.partition.HistoryBlock;
-import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.server.partition.packing.BlockRemoval;
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.index.RequestRows;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.HistoryBlock;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -23,12 +17,14 @@ import dev.anabranch.server.partition.DroppedInputDeletions;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
+import dev.anabranch.server.partition.packing.BlockRemoval;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the transitions and checkpoints before a purge boundary, in paced slices. A later one
@@ -53,7 +49,6 @@ record TransitionPurge(
     TransitionId nextId = TransitionIds.NONE;
     boolean hasMore;
   }
-
 
   /** Deletes the rows from the transition {@code firstId} on. */
   CompletableFuture<Void> deleteRows(TransitionId firstId) {
@@ -80,8 +75,6 @@ record TransitionPurge(
                     : completedFuture(null));
   }
 
-
-
   private Page deletePage(WorkflowEntry entry, Page page) {
     // A winning fork before the boundary brings these rows back, and requests another purge.
     if (!entry.getTree().getWinningBranch().contains(boundaryId)) {
@@ -97,7 +90,6 @@ record TransitionPurge(
     }
     return page;
   }
-
 
   /** A page ends with the first block, so that it removes at most one. */
   private Page readPage(GroupReader reader, TransitionId firstId) {
@@ -150,7 +142,6 @@ record TransitionPurge(
   private static TransitionId addToSequence(TransitionId id, int difference) {
     return TransitionIds.createId(id.getFailoverVersion(), id.getOriginSequence() + difference);
   }
-
 
   private void addInputKeys(WorkflowRows rows, Transition transition, Page page) {
     boolean isWinning = winner.contains(transition.getId());

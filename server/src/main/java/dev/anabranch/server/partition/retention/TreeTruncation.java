@@ -1,13 +1,9 @@
 package dev.anabranch.server.partition.retention;
 
-import dev.anabranch.protocol.partition.HistoryBlock;
-import dev.anabranch.server.partition.packing.BlockRemoval;
-import dev.anabranch.server.partition.store.HistoryBlocks;
-import dev.anabranch.cluster.pages.GroupReader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
@@ -16,6 +12,7 @@ import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.HistoryBlock;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -25,6 +22,8 @@ import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
+import dev.anabranch.server.partition.packing.BlockRemoval;
+import dev.anabranch.server.partition.store.HistoryBlocks;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
@@ -50,7 +49,7 @@ public final class TreeTruncation {
   private final HistoryTree remainder;
   private final TransitionId gcWatermarkId;
   private final List<BlockRemoval> blockRemovals = new ArrayList<>();
-private final List<Consumer<KeyValueWriter>> writes = new ArrayList<>();
+  private final List<Consumer<KeyValueWriter>> writes = new ArrayList<>();
 
   /** The run rows up to the watermark, without payloads. */
   private final List<RunRecord> runRecords = new ArrayList<>();
@@ -78,7 +77,7 @@ private final List<Consumer<KeyValueWriter>> writes = new ArrayList<>();
     hasLateSignal = rows.hasLateSignal(input -> LateSignals.isLate(rows, input));
     hasDroppedInput = rows.hasLateSignal(input -> DroppedInputDeletions.isDropped(rows, input));
     planBlockRemovals(rows);
-planDeletions(reader);
+    planDeletions(reader);
     planNewRoots(rows);
   }
 
@@ -114,30 +113,38 @@ planDeletions(reader);
       TransitionId gcWatermarkId,
       BiPredicate<WorkflowEntry, TreeTruncation> condition) {
     WorkflowKey key = entry.getKey();
-HistoryTree tree = entry.getTree();
-TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
-return store.getPacker().runExclusively(key, () -> store
-.getSession()
-.read(reader -> new TreeTruncation(reader, key, tree, gcWatermarkId))
-.thenCompose(
-            cut ->
+    HistoryTree tree = entry.getTree();
+    TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
+    return store
+        .getPacker()
+        .runExclusively(
+            key,
+            () ->
                 store
-                    .getQueues()
-                    .submitOperation(
-                        key,
-                        List.of(),
-                        (current, _) -> {
-                          boolean isAllowed =
-                              cut.isCurrent(current.getTree())
-                                  && !current.getHead().hasIndexUpdate()
-                                  && current.getHead().getPurgeBoundaryId().equals(boundaryId)
-                                  && condition.test(current, cut);
-                          if (isAllowed) {
-                            cut.stageWrites(store, current);
-                            cut.recordDroppedInputs(store);
-                          }
-                          return completedFuture(isAllowed);
-})));
+                    .getSession()
+                    .read(reader -> new TreeTruncation(reader, key, tree, gcWatermarkId))
+                    .thenCompose(
+                        cut ->
+                            store
+                                .getQueues()
+                                .submitOperation(
+                                    key,
+                                    List.of(),
+                                    (current, _) -> {
+                                      boolean isAllowed =
+                                          cut.isCurrent(current.getTree())
+                                              && !current.getHead().hasIndexUpdate()
+                                              && current
+                                                  .getHead()
+                                                  .getPurgeBoundaryId()
+                                                  .equals(boundaryId)
+                                              && condition.test(current, cut);
+                                      if (isAllowed) {
+                                        cut.stageWrites(store, current);
+                                        cut.recordDroppedInputs(store);
+                                      }
+                                      return completedFuture(isAllowed);
+                                    })));
   }
 
   private void recordDroppedInputs(WorkflowStore store) {
@@ -232,7 +239,7 @@ return store.getPacker().runExclusively(key, () -> store
 
   private void stageWrites(WorkflowStore store, WorkflowEntry entry) {
     blockRemovals.forEach(removal -> store.getPacker().stageRemoval(key, removal));
-writes.forEach(write -> write.accept(store.getSession()));
+    writes.forEach(write -> write.accept(store.getSession()));
     store.getHeads().truncateTree(entry, gcWatermarkId, getVisibleRuns(entry));
   }
 

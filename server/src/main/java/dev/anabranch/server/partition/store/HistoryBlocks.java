@@ -1,21 +1,19 @@
 package dev.anabranch.server.partition.store;
 
-import dev.anabranch.protocol.partition.HistoryBlock;
-import dev.anabranch.cluster.storage.KeyBuilder;
-import java.util.List;
-import java.util.Arrays;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.cluster.storage.StoredRows;
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
-import dev.anabranch.cluster.pages.PageReader;
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import dev.anabranch.cluster.pages.GroupReader;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.pages.PageReader;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.HistoryBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking reads of one workflow's packed transitions. Confined to one thread. */
 public final class HistoryBlocks {
@@ -76,9 +74,7 @@ public final class HistoryBlocks {
 
   /** Returns the transitions of {@code block} in ascending order, even if rows replace them. */
   public List<TransitionRow> readTransitions(HistoryBlock block) {
-    return readFrames(block).stream()
-        .flatMap(frame -> frame.decodeTransitions().stream())
-        .toList();
+    return readFrames(block).stream().flatMap(frame -> frame.decodeTransitions().stream()).toList();
   }
 
   /** Returns the packed transitions in an inclusive range. It reads only as far as it is used. */
@@ -95,7 +91,8 @@ public final class HistoryBlocks {
             } else if (isReversed) {
               block = findPreviousBlock(block, firstId);
             } else {
-              block = TransitionIds.isAfter(lastId, block.getLastId()) ? findNextBlock(block) : null;
+              block =
+                  TransitionIds.isAfter(lastId, block.getLastId()) ? findNextBlock(block) : null;
             }
             return block == null ? endOfData() : block;
           }

@@ -1,15 +1,14 @@
 package dev.anabranch.server.partition.store;
 
-import dev.anabranch.cluster.pages.CorruptPagesException;
-import dev.anabranch.protocol.partition.HistoryBlock;
-import java.util.List;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.engine.history.TransitionIds;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import static com.google.common.base.Verify.verify;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import dev.anabranch.cluster.pages.CorruptPagesException;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.HistoryBlock;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -33,13 +32,13 @@ public final class HistoryFrame {
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private final byte[] pages;
-private final ByteBuffer block;
+  private final ByteBuffer block;
   private final int offset;
   private final TransitionId lastId;
 
   private HistoryFrame(byte[] pages, int offset) {
-this.pages = pages;
-this.block = ByteBuffer.wrap(pages);
+    this.pages = pages;
+    this.block = ByteBuffer.wrap(pages);
     this.offset = offset;
     this.lastId =
         TransitionIds.createId(
@@ -66,17 +65,19 @@ this.block = ByteBuffer.wrap(pages);
   }
 
   /** Returns the frames of {@code location}, whose used pages are {@code pages}, in order. */
-static List<HistoryFrame> splitFrames(WorkflowKey key, HistoryBlock location, byte[] pages) {
-int byteCount = location.getByteCount();
+  static List<HistoryFrame> splitFrames(WorkflowKey key, HistoryBlock location, byte[] pages) {
+    int byteCount = location.getByteCount();
     List<HistoryFrame> frames = new ArrayList<>();
     ByteBuffer block = ByteBuffer.wrap(pages);
     byte[] keyBytes = WorkflowRows.getHeadKey(key);
     for (int offset = 0; offset < byteCount; ) {
       int length = block.getInt(offset + LENGTH_OFFSET);
-      if (length <= HEADER_BYTES || length > byteCount - offset
-|| block.getInt(offset) != computeChecksum(keyBytes, pages, offset, length)) {
-throw new CorruptPagesException(location.getFirstPageIndex(), HistoryBlocks.countPages(byteCount));
-}
+      if (length <= HEADER_BYTES
+          || length > byteCount - offset
+          || block.getInt(offset) != computeChecksum(keyBytes, pages, offset, length)) {
+        throw new CorruptPagesException(
+            location.getFirstPageIndex(), HistoryBlocks.countPages(byteCount));
+      }
       frames.add(new HistoryFrame(pages, offset));
       offset += length;
     }

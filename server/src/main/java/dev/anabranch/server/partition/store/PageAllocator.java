@@ -1,20 +1,21 @@
 package dev.anabranch.server.partition.store;
 
-import dev.anabranch.protocol.partition.HistoryBlock;
-import dev.anabranch.cluster.storage.KeyBuilder;
-import java.util.List;
-import dev.anabranch.cluster.storage.KeyValueWriter;
-import java.util.NavigableMap;
-import java.util.function.BiConsumer;
-import java.util.TreeMap;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.cluster.storage.KeyParser;
 import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.protocol.partition.HistoryBlock;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * A buddy allocator of a partition's pages. Confined to the session's loop.
@@ -131,7 +132,11 @@ public final class PageAllocator {
 
   /** A block is aligned to its size, so it lies within one bitmap. */
   private void changeBitmap(
-      KeyValueWriter writer, String namespaceId, int firstPageIndex, int pageCount, boolean isUsed) {
+      KeyValueWriter writer,
+      String namespaceId,
+      int firstPageIndex,
+      int pageCount,
+      boolean isUsed) {
     int bitmapIndex = firstPageIndex / PAGES_PER_BITMAP;
     int firstBit = firstPageIndex % PAGES_PER_BITMAP;
     BitSet bitmap = getBitmap(namespaceId, bitmapIndex);

@@ -1,9 +1,9 @@
 package dev.anabranch.server.partition.store;
 
-import java.util.function.Predicate;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import java.util.Iterator;
+import java.util.function.Predicate;
 
 /**
  * Receives a scan of transition rows, and inserts the packed transitions among them. A row replaces

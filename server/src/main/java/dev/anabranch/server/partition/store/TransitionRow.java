@@ -1,10 +1,11 @@
 package dev.anabranch.server.partition.store;
 
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.cluster.storage.StoredRows;
-import java.util.Arrays;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.Transition;
+import java.util.Arrays;
+
 /** A serialized transition with its ID. It is a part of {@code bytes}, which must not change. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost more than a scan.
 public record TransitionRow(

@@ -1,10 +1,9 @@
 package dev.anabranch.server.partition.store;
 
-import java.util.Iterator;
-import dev.anabranch.cluster.pages.GroupReader;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.Parser;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -30,6 +29,7 @@ import dev.anabranch.protocol.transition.WorkflowInput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -175,7 +175,6 @@ public final class WorkflowRows {
     return packed.hasNext() ? packed.next().toByteArray() : null;
   }
 
-
   /**
    * Returns the input {@code inputId} of the transition {@code id}, unless that has been purged.
    */
@@ -225,7 +224,10 @@ public final class WorkflowRows {
   }
 
   private void visitUnpackedRows(
-      TransitionId firstId, TransitionId lastId, boolean reverse, Predicate<TransitionRow> visitor) {
+      TransitionId firstId,
+      TransitionId lastId,
+      boolean reverse,
+      Predicate<TransitionRow> visitor) {
     KeyBuilder prefix = PartitionTable.TRANSITION.startKey(key);
     int prefixLength = prefix.build().length;
     byte[] startKey = addId(prefix, firstId).build();
@@ -233,7 +235,8 @@ public final class WorkflowRows {
     KeyValueReader.SliceVisitor rowVisitor =
         (rowKey, bytes, offset, length) -> {
           KeyParser id = new KeyParser(Arrays.copyOfRange(rowKey, prefixLength, rowKey.length));
-          return visitor.test(new TransitionRow(id.readLong(), id.readLong(), bytes, offset, length));
+          return visitor.test(
+              new TransitionRow(id.readLong(), id.readLong(), bytes, offset, length));
         };
     if (reverse) {
       reader.scanReverse(startKey, endKey, rowVisitor);
@@ -244,13 +247,15 @@ public final class WorkflowRows {
 
   /** Returns false if {@code visitor} has. */
   private boolean visitRange(
-      TransitionId firstId, TransitionId lastId, boolean reverse, Predicate<TransitionRow> visitor) {
+      TransitionId firstId,
+      TransitionId lastId,
+      boolean reverse,
+      Predicate<TransitionRow> visitor) {
     var merge =
         new TransitionMerge(blocks.iterateTransitions(firstId, lastId, reverse), reverse, visitor);
     visitUnpackedRows(firstId, lastId, reverse, merge);
     return merge.finishScan();
   }
-
 
   /** Returns the newest checkpoint on {@code branch}, or the state before its first transition. */
   public WorkflowState readLatestCheckpoint(Branch branch) {
@@ -458,5 +463,4 @@ public final class WorkflowRows {
     reader.scan(prefix.build(), prefix.buildPrefixEnd(), (rowKey, _) -> !keys.add(rowKey));
     return !keys.isEmpty();
   }
-
 }

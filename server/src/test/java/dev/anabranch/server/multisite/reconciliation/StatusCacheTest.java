@@ -1,11 +1,10 @@
 package dev.anabranch.server.multisite.reconciliation;
 
-import dev.anabranch.cluster.pages.GroupReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -15,8 +14,7 @@ class StatusCacheTest {
 
   private long nowNanos;
   private int storedInputCount;
-  private final GroupReader reader =
-      Reflection.newProxy(GroupReader.class, (_, _, _) -> null);
+  private final GroupReader reader = Reflection.newProxy(GroupReader.class, (_, _, _) -> null);
   private final StatusCache cache =
       new StatusCache(
           Reflection.newProxy(NodeClock.class, (_, _, _) -> nowNanos),

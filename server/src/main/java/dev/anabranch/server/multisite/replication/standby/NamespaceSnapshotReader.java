@@ -1,12 +1,8 @@
 package dev.anabranch.server.multisite.replication.standby;
 
-import dev.anabranch.server.partition.store.TransitionRow;
-import dev.anabranch.server.partition.store.HistoryBlocks;
-import dev.anabranch.cluster.pages.GroupReader;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
@@ -20,7 +16,9 @@ import dev.anabranch.server.multisite.replication.TransitionSink.NamespaceSnapsh
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.store.HistoryBlocks;
 import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.TransitionRow;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.ArrayList;
@@ -102,8 +100,9 @@ final class NamespaceSnapshotReader {
           (key, _) -> addChangedWorkflow(WorkflowKey.parseKey(key)));
     } else {
       KeyBuilder prefix = PartitionTable.WORKFLOW_HEAD.startKey().addString(namespaceId);
-byte[] startKey = cursor.isNamespaceStart() ? prefix.build() : WorkflowRows.getHeadKey(first);
-reader.scan(startKey, prefix.buildPrefixEnd(), (key, _) -> addWorkflow(WorkflowKey.parseKey(key)));
+      byte[] startKey = cursor.isNamespaceStart() ? prefix.build() : WorkflowRows.getHeadKey(first);
+      reader.scan(
+          startKey, prefix.buildPrefixEnd(), (key, _) -> addWorkflow(WorkflowKey.parseKey(key)));
     }
     if (nextCursor == null && hasDeferredRows()) {
       nextCursor =
@@ -136,28 +135,30 @@ reader.scan(startKey, prefix.buildPrefixEnd(), (key, _) -> addWorkflow(WorkflowK
       return false;
     }
     int previousRowCount = rowCount;
-boolean continues = addWorkflow(key);
-if (rowCount == previousRowCount && TransitionIds.isNone(getFirstId(key))) {
-reclaimedWorkflowIds.add(key.workflowId());
-rowCount++;
-}
-return continues;
-}
+    boolean continues = addWorkflow(key);
+    if (rowCount == previousRowCount && TransitionIds.isNone(getFirstId(key))) {
+      reclaimedWorkflowIds.add(key.workflowId());
+      rowCount++;
+    }
+    return continues;
+  }
 
-/** Returns whether to continue. */
-private boolean addWorkflow(WorkflowKey key) {
-WorkflowRows rows = new WorkflowRows(reader, key);
-rows.visitAllBranches(getFirstId(key), HistoryBlocks.MAX_ID, row -> addRow(rows, row));
-return nextCursor == null && !hasDeferredRows();
-}
+  /** Returns whether to continue. */
+  private boolean addWorkflow(WorkflowKey key) {
+    WorkflowRows rows = new WorkflowRows(reader, key);
+    rows.visitAllBranches(getFirstId(key), HistoryBlocks.MAX_ID, row -> addRow(rows, row));
+    return nextCursor == null && !hasDeferredRows();
+  }
 
-private TransitionId getFirstId(WorkflowKey key) {
-return key.workflowId().equals(cursor.workflowId()) ? cursor.transitionId() : TransitionIds.NONE;
-}
+  private TransitionId getFirstId(WorkflowKey key) {
+    return key.workflowId().equals(cursor.workflowId())
+        ? cursor.transitionId()
+        : TransitionIds.NONE;
+  }
 
   /** Returns whether to continue. */
   private boolean addRow(WorkflowRows rows, TransitionRow row) {
-WorkflowKey key = rows.getKey();
+    WorkflowKey key = rows.getKey();
     if (hasDeferredRows() && !key.workflowId().equals(getLastWorkflowId())) {
       return false;
     }
@@ -169,12 +170,12 @@ WorkflowKey key = rows.getKey();
     }
     rowCount++;
     byteCount += row.length();
-addTransition(rows, transition);
+    addTransition(rows, transition);
     return true;
   }
 
   private void addTransition(WorkflowRows rows, Transition transition) {
-WorkflowKey key = rows.getKey();
+    WorkflowKey key = rows.getKey();
     if (workflowIds.isEmpty() || !key.workflowId().equals(workflowIds.getLast())) {
       workflowIds.add(key.workflowId());
       head = Objects.requireNonNull(rows.findHead(), "a stored transition has no head row");
