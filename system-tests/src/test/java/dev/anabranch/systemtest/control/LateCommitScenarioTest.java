@@ -12,6 +12,7 @@ import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.Step;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -27,9 +28,19 @@ final class LateCommitScenarioTest {
     east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
     scenario.awaitReplication();
 
-    // The slow sync keeps the proposal uncommitted until the process has been paused.
+    // The slow sync of another start blocks the log's writer until the process has been paused.
     VirtualMachine machine = east.getNodes().getFirst().getMachine();
     machine.getDisk().setSyncLatency(Duration.ofMillis(200));
+    var _ =
+        east.getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+                scenario
+                    .getRequests()
+                    .createStart("other", scenario.getScripts().registerScript(List.of())),
+                Duration.ofMinutes(1));
+    scenario.runFor(Duration.ofMillis(10));
     var lateSignal = scenario.getRequests().createSignal("shipment", "tracking");
     CompletableFuture<?> reply =
         east.getClient()
@@ -39,6 +50,7 @@ final class LateCommitScenarioTest {
                 lateSignal,
                 Duration.ofMinutes(1));
     scenario.runFor(Duration.ofMillis(50));
+    assertThat(reply).isNotDone();
     machine.pauseProcess();
     east.isolate();
     west.getClient().failOverByForce();

@@ -32,6 +32,7 @@ final class DeclaredLossSimulationTest {
     scenario.getSites().forEach(SimulatedSite::startWorker);
     Workload workload = new Workload(scenario, Scenario.NAMESPACE, Duration.ofMinutes(1));
     new ControlLoad(scenario, workload).start();
+    holdReplication(scenario);
     forkWorkflows(scenario, workload, ".*-control-\\d+");
 
     assertThat(scenario.getSite("west").getClient().listRollbacks())
@@ -47,6 +48,8 @@ final class DeclaredLossSimulationTest {
     scenario.getSites().forEach(SimulatedSite::startWorker);
     Workload workload = new Workload(scenario, Scenario.NAMESPACE, Duration.ofMinutes(1));
     new RelatedWorkflowLoad(scenario, workload, /* hasLongChildren= */ true).start();
+    holdReplication(scenario);
+    scenario.waitUntil("a confirmed child start that west lacks", () -> hasStrandedChild(scenario));
     forkWorkflows(scenario, workload, "[^/]*");
 
     assertThat(scenario.getSite("west").getClient().listRollbacks())
@@ -55,11 +58,24 @@ final class DeclaredLossSimulationTest {
     scenario.finish();
   }
 
-  /** Makes west lose confirmed history, and fork each workflow that matches {@code idPattern}. */
-  private static void forkWorkflows(Scenario scenario, Workload workload, String idPattern) {
+  private static void holdReplication(Scenario scenario) {
     scenario.runFor(PHASE_DURATION);
     DeclaredLoss.holdReplicationTo(scenario, "west");
     scenario.runFor(PHASE_DURATION);
+  }
+
+  private static boolean hasStrandedChild(Scenario scenario) {
+    return scenario.getLedger().getTrees().stream()
+        .filter(tree -> !tree.getWorkflowId().contains("/"))
+        .flatMap(tree -> tree.getTransitions().stream())
+        .filter(transition -> transition.isStoredAt("central") && !transition.isStoredAt("west"))
+        .flatMap(transition -> transition.getRecords().stream())
+        .anyMatch(
+            record -> record.getEvent().hasStartChildWorkflowExecutionInitiatedEventAttributes());
+  }
+
+  /** Makes west lose confirmed history, and fork each workflow that matches {@code idPattern}. */
+  private static void forkWorkflows(Scenario scenario, Workload workload, String idPattern) {
     DeclaredLoss.declareOtherSitesLost(scenario, "west");
     List<String> workflowIds =
         scenario.getLedger().getTrees().stream()
