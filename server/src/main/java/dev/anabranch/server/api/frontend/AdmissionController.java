@@ -110,6 +110,7 @@ final class AdmissionController {
           }
         };
     addCalls.accept(1);
+    overloadDetector.countAdmittedCall(namespace.getId());
     return () -> addCalls.accept(-1);
   }
 

@@ -41,6 +41,7 @@ final class OverloadDetector {
   private final ToDoubleFunction<String> signaledWaitMillis;
   private final DoubleSupplier writePressure;
   private final ResultDelay resultDelay;
+  private final NamespaceShares shares;
   private final Map<String, NamespaceState> statesByNamespaceId = new ConcurrentHashMap<>();
 
   /**
@@ -58,11 +59,16 @@ final class OverloadDetector {
     this.queueWaitMillis = queueWaitMillis;
     this.signaledWaitMillis = signaledWaitMillis;
     this.writePressure = writePressure;
+    this.shares = new NamespaceShares(clock.getMonotonicNanos());
     this.resultDelay = new ResultDelay(clock.getMonotonicNanos());
   }
 
   void recordResultLatency(long latencyNanos) {
     resultDelay.recordLatency(latencyNanos, clock.getMonotonicNanos());
+  }
+
+  void countAdmittedCall(String namespaceId) {
+    shares.countCall(namespaceId);
   }
 
   Duration getResultDelay() {
@@ -85,7 +91,7 @@ final class OverloadDetector {
     checkWritePressure();
     long nowNanos = clock.getMonotonicNanos();
     double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
-    double delayMillis = Math.max(waitMillis, resultDelay.getMillis(nowNanos));
+    double delayMillis = Math.max(waitMillis, getCausedDelayMillis(namespaceId, nowNanos));
     if (delayMillis > MIN_REFUSAL_WAIT_MILLIS
         && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)
         && !getState(namespaceId).takeGuaranteedStart(nowNanos)) {
@@ -98,7 +104,7 @@ final class OverloadDetector {
     checkWritePressure();
     long nowNanos = clock.getMonotonicNanos();
     double delayMillis =
-        signaledWaitMillis.applyAsDouble(namespaceId) + resultDelay.getMillis(nowNanos);
+        signaledWaitMillis.applyAsDouble(namespaceId) + getCausedDelayMillis(namespaceId, nowNanos);
     NamespaceState state = getState(namespaceId);
 
     if (!state.signalLimit.tryAdmitCall(delayMillis, nowNanos)) {
@@ -116,6 +122,11 @@ final class OverloadDetector {
           "%d%% of starts, signals and updates are refused while this node's compactions are behind"
               .formatted(Math.round(100 * pressure)));
     }
+  }
+
+  private double getCausedDelayMillis(String namespaceId, long nowNanos) {
+    double delayMillis = resultDelay.getMillis(nowNanos);
+    return delayMillis == 0 || shares.isLight(namespaceId, nowNanos) ? 0 : delayMillis;
   }
 
   private NamespaceState getState(String namespaceId) {

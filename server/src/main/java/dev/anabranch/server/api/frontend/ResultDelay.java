@@ -52,7 +52,7 @@ final class ResultDelay {
     double meanMillis = latencyMillis.getMean(nowNanos);
     boolean isSlow = slowResultShare.getMean(nowNanos) > MAX_SLOW_RESULT_SHARE;
     boolean isStarved = minStarvedMillis > 0 && nowNanos - lastStarvedNanos < MAX_STARVED_GAP_NANOS;
-    return Math.max(isSlow ? meanMillis : 0, isStarved ? minStarvedMillis : 0);
+    return Math.max(isSlow ? meanMillis : 0, isStarved ? (double) minStarvedMillis : 0);
   }
 
   /** Results that one stall has delayed arrive together, so a series must also last a while. */

@@ -115,7 +115,9 @@ public final class LinkScheduler {
   }
 
   private boolean hasNormalCapacity() {
-    return isYielding() || window.isDraining(clock.getMonotonicNanos(), clock.getWallClockMillis())
+    boolean isRestricted =
+        isYielding() || window.isDraining(clock.getMonotonicNanos(), clock.getWallClockMillis());
+    return isRestricted
         ? grantedBytes == grantedPriorityBytes
         : grantedBytes < window.getWindowBytes();
   }

@@ -95,6 +95,35 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void slowResultsRefuseOnlyTheStartsOfTheBusiestNamespaces() {
+    NamespaceRecord billing = createNamespace("billing").build();
+    for (int index = 0; index < 1_000; index++) {
+      admitCall(FREIGHT, "workflow-" + index, COMPLETE_ACTIVITY);
+    }
+    clock.advanceTime(Duration.ofMillis(500));
+    recordInterval(/* slowPercent= */ 100);
+
+    assertThat(admitUntilRefused(FREIGHT, START)).isEqualTo(OverloadDetector.MIN_STARTS_PER_SECOND);
+    for (int index = 0; index < 100; index++) {
+      admitCall(billing, "workflow-" + index, START);
+    }
+
+    clock.advanceTime(Duration.ofMillis(400));
+    recordInterval(/* slowPercent= */ 100);
+    assertThat(admitUntilRefused(billing, START)).isEqualTo(OverloadDetector.MIN_STARTS_PER_SECOND);
+  }
+
+  @Test
+  void refusesNewWorkWhoseDeadlineIsShorterThanTheLatencyOfResults() {
+    recordInterval(/* slowPercent= */ 100);
+
+    admission.checkDeadline(SIGNAL, Duration.ofSeconds(1));
+    admission.checkDeadline(COMPLETE_ACTIVITY, Duration.ofMillis(500));
+    assertThatThrownBy(() -> admission.checkDeadline(SIGNAL, Duration.ofMillis(500)))
+        .hasMessageContaining("writes take 900 ms");
+  }
+
+  @Test
   void refusesStartsInProportionToTheBacklogWait() {
     backlogWaitMillis = OverloadDetector.MIN_REFUSAL_WAIT_MILLIS;
     assertThat(countAdmittedStarts(1_000)).isEqualTo(1_000);
