@@ -3,12 +3,12 @@ package dev.anabranch.cluster.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +25,11 @@ public final class SlotFile {
   private static final int GENERATION_BITS = 16;
   private static final int MAX_PAGE_COUNT = 1 << (Long.SIZE - 1 - LENGTH_BITS - GENERATION_BITS);
   private static final int PAGE_BYTES = DirectChannels.BLOCK_BYTES;
+
+  private static final byte[] ZEROS = new byte[PAGE_BYTES];
+  private static final int REUSED_PAGE_COUNT = 32;
+  private static final ThreadLocal<ByteBuffer> REUSED_BUFFER =
+      ThreadLocal.withInitial(() -> DirectChannels.allocateBlocks(REUSED_PAGE_COUNT));
 
   public static final int MAX_VALUE_BYTES = (1 << LENGTH_BITS) - Integer.BYTES;
 
@@ -102,23 +107,26 @@ public final class SlotFile {
     }
     DiskFile target = file != null ? file : disk.openUncachedFile(path);
     file = target;
-    byte[] pages = allocatePages(slot);
-    value.copyTo(pages, 0);
-    ByteBuffer buffer = ByteBuffer.wrap(pages).putInt(slot.length, computeChecksum(slot, pages));
     int offset = unchangedBytes - unchangedBytes % PAGE_BYTES;
-    target.write(slot.getPosition() + offset, buffer.position(offset));
+    ByteBuffer buffer = getBuffer(countStoredBytes(slot) - offset);
+    value.substring(offset).copyTo(buffer);
+    buffer.putInt(computeChecksum(slot, value));
+    // The buffer can hold a part of another value.
+    buffer.put(ZEROS, 0, buffer.remaining());
+    target.write(slot.getPosition() + offset, buffer.flip());
   }
 
   /** Blocks for one read. */
   public ByteString readValue(Slot slot) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(allocatePages(slot));
+    ByteBuffer buffer = getBuffer(countStoredBytes(slot));
     DiskFile source = file;
-    if (source == null
-        || source.read(slot.getPosition(), buffer) < buffer.capacity()
-        || buffer.getInt(slot.length) != computeChecksum(slot, buffer.array())) {
-      throw new IOException(path + " has no valid value at position " + slot.getPosition());
+    if (source != null && source.read(slot.getPosition(), buffer) == buffer.limit()) {
+      ByteString value = ByteString.copyFrom(buffer.flip(), slot.length);
+      if (buffer.getInt(slot.length) == computeChecksum(slot, value)) {
+        return value;
+      }
     }
-    return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, slot.length);
+    throw new IOException(path + " has no valid value at position " + slot.getPosition());
   }
 
   /** Blocks. No slot may be allocated afterwards. Running reads can fail. */
@@ -158,11 +166,19 @@ public final class SlotFile {
     return Math.ceilDiv(minPageCount, granularity) * granularity;
   }
 
-  private static byte[] allocatePages(Slot slot) {
-    return new byte[Math.ceilDiv(slot.length + Integer.BYTES, PAGE_BYTES) * PAGE_BYTES];
+  private static int countStoredBytes(Slot slot) {
+    return Math.ceilDiv(slot.length + Integer.BYTES, PAGE_BYTES) * PAGE_BYTES;
   }
 
-  private static int computeChecksum(Slot slot, byte[] value) {
-    return Checksums.computeCrc32c(value, 0, slot.length) + slot.generation;
+  private static ByteBuffer getBuffer(int byteCount) {
+    return byteCount <= REUSED_PAGE_COUNT * PAGE_BYTES
+        ? REUSED_BUFFER.get().clear().limit(byteCount)
+        : ByteBuffer.allocate(byteCount);
+  }
+
+  private static int computeChecksum(Slot slot, ByteString value) {
+    CRC32C checksum = new CRC32C();
+    value.asReadOnlyByteBufferList().forEach(checksum::update);
+    return (int) checksum.getValue() + slot.generation;
   }
 }

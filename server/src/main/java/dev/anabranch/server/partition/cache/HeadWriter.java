@@ -168,6 +168,7 @@ public final class HeadWriter {
       byte[] row = entry.buildHeadRow().toByteArray();
       session.put(headKey, row);
       entry.countHeadElements(row);
+      entry.setHeadRow(row);
     }
     entry.resetBytesSinceHead();
   }

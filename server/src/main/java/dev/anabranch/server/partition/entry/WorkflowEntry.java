@@ -2,6 +2,7 @@ package dev.anabranch.server.partition.entry;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.Runs;
@@ -35,6 +36,7 @@ public final class WorkflowEntry {
 
   private static final int FIXED_HEAP_BYTES = 2048;
   private static final int MAX_STORED_EVENT_BYTES = 2048;
+  private static final int MAX_KEPT_ROW_BYTES = 4096;
 
   private final WorkflowKey key;
   private final WorkflowHead.Builder head;
@@ -43,6 +45,9 @@ public final class WorkflowEntry {
   private HistoryTree tree;
   private WorkflowState state;
   private RecentEvents recentEvents;
+
+  /** The stored head row, if it is small and nothing that it contains has changed since. */
+  private byte @Nullable [] headRow;
 
   private long salvageableBytes;
   private long bytesSinceHead;
@@ -89,6 +94,7 @@ public final class WorkflowEntry {
   public void setState(WorkflowState state, RecentEvents recentEvents) {
     this.state = state;
     this.recentEvents = recentEvents;
+    headRow = null;
   }
 
   /** Keeps the first events of the current run of {@code snapshot} for the next replay. */
@@ -121,7 +127,15 @@ public final class WorkflowEntry {
     }
     EncodedEvents events =
         storesUnseenEvents() ? earlier : earlier.appendEvents(recentEvents.unseen());
-    return new EncodedWorkflow(key, events.bytes(), buildHeadRow().toByteString());
+    return new EncodedWorkflow(
+        key,
+        events.bytes(),
+        headRow != null ? UnsafeByteOperations.unsafeWrap(headRow) : buildHeadRow().toByteString());
+  }
+
+  /** Keeps {@code row}, which has just been staged, for {@link #tryEncodeWorkflow}. */
+  public void setHeadRow(byte[] row) {
+    headRow = row.length <= MAX_KEPT_ROW_BYTES ? row : null;
   }
 
   private boolean storesUnseenEvents() {

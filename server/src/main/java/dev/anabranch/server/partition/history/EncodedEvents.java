@@ -69,7 +69,15 @@ public record EncodedEvents(ByteString bytes, int count) {
     if (eventIndex == 0 || eventIndex == count) {
       return eventIndex == 0 ? 0 : bytes.size();
     }
-    return computeSize(splitEvents().subList(0, eventIndex));
+    CodedInputStream input = bytes.newCodedInput();
+    try {
+      for (int index = 0; index < eventIndex; index++) {
+        input.skipField(input.readTag());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("the encoded events are malformed", exception);
+    }
+    return input.getTotalBytesRead();
   }
 
   private static int computeSize(List<ByteString> events) {

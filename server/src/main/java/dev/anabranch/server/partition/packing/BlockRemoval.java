@@ -75,7 +75,13 @@ public final class BlockRemoval {
       session.delete(rowKey);
     } else {
       session.put(
-          rowKey, HistoryBlock.newBuilder().setLastId(block.getLastId()).build().toByteArray());
+          rowKey,
+          block.toBuilder()
+              .clearFirstPageIndex()
+              .clearPageCount()
+              .clearByteCount()
+              .build()
+              .toByteArray());
     }
     transitions.forEach(
         (id, row) -> session.put(WorkflowRows.getTransitionKey(key, id), row.toByteArray()));

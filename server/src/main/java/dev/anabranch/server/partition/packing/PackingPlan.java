@@ -82,6 +82,7 @@ final class PackingPlan {
     int pageOffset = placement == Placement.APPEND ? countFullPages() : 0;
     if (placement == Placement.NEW_BLOCK) {
       writeRow(session, block.toBuilder().setClosed(true).build());
+      next.setPreviousId(block.getLastId());
       allocatePages(session, allocator, next, maxPageCount);
     } else if (placement == Placement.RELOCATE) {
       allocator.freePages(session, key.namespaceId(), block);

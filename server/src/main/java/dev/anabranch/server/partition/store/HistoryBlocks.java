@@ -53,7 +53,14 @@ public final class HistoryBlocks {
 
   /** Returns the block whose range contains {@code id}, or else the open block if there is one. */
   public @Nullable HistoryBlock findBlock(TransitionId id) {
-    return findFirstBlock(getRowKey(key, id));
+    // Most workflows have at most one block, and a lookup is cheaper than a scan.
+    HistoryBlock openBlock = readOpenBlock();
+    if (!openBlock.hasLastId()) {
+      return null;
+    }
+    return openBlock.hasPreviousId() && !TransitionIds.isAfter(id, openBlock.getPreviousId())
+        ? findFirstBlock(getRowKey(key, id))
+        : openBlock;
   }
 
   public @Nullable HistoryBlock findNextBlock(HistoryBlock block) {
@@ -89,7 +96,7 @@ public final class HistoryBlocks {
             if (block == null) {
               block = findBlock(isReversed ? lastId : firstId);
             } else if (isReversed) {
-              block = findPreviousBlock(block, firstId);
+              block = block.hasPreviousId() ? findPreviousBlock(block, firstId) : null;
             } else {
               block =
                   TransitionIds.isAfter(lastId, block.getLastId()) ? findNextBlock(block) : null;
