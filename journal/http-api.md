@@ -24,3 +24,14 @@ A carrier's webhook could not start or signal a workflow without a service that 
 | The payload `12345678901234567890` | Reads back as `12345678901234567000` | Unchanged |
 | A workflow ID with `%2F` | 404 | The slash is part of the ID |
 | A JSON payload that looks like a full form | By its source, printed as it is, so that it reads back as another payload | Printed in the full form |
+
+## Trial with curl
+
+Three sites of one node on three shared cores, just after their start. A signal that was repeated at the new site after a graceful failover appeared once.
+
+| Call | Time |
+| --- | --- |
+| 200 small signals on one connection | p50 6.6 ms, p99 28 ms |
+| A signal of 958 KB, with 28,000 objects | 170 to 290 ms |
+| A history page of 1.7 MB | 190 to 290 ms |
+| A body of 1.9 MB | Refused in 16 ms |
