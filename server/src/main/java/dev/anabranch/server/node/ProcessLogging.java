@@ -47,10 +47,9 @@ final class ProcessLogging {
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     context.getLogger("dev.anabranch").setLevel(Level.valueOf(config.log().level().name()));
     context.getLogger(AuditLog.LOGGER_NAME).setLevel(Level.INFO);
-    // grpc-java uses java.util.logging, and warns with a stack trace when a client disconnects.
+    // grpc-java uses java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
-    context.getLogger("io.grpc.netty.NettyServerHandler").setLevel(Level.ERROR);
   }
 
   private static Encoder<ILoggingEvent> createTextEncoder(LoggerContext context) {

@@ -41,8 +41,7 @@ final class ErrorTrailers {
   }
 
   private static int getEncodedSize(int codePoint) {
-    boolean isLiteral = codePoint >= ' ' && codePoint < '~' && codePoint != '%';
-    return isLiteral
+    return GrpcHeaders.isLiteral(codePoint)
         ? 1
         : PERCENT_ENCODED_BYTES * Character.toString(codePoint).getBytes(UTF_8).length;
   }

@@ -1,10 +1,6 @@
 package dev.anabranch.server.api.grpc;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.Decompressor;
-import io.grpc.KnownLength;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -20,12 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Decompresses requests, which SDKs gzip by default. Creating a {@link GZIPInputStream} costs more
  * than inflating a small request, so the usual form, one small member without optional fields, uses
  * the thread's own inflater. Every other input, an invalid one included, goes to the JDK's stream.
- *
- * <p>Such an input stays compressed unless it exceeds the request limit. {@link RequestFrame}
- * inflates it once the caller is authenticated and memory is reserved. No protobuf message starts
- * with the magic number of gzip.
  */
-final class GzipDecompressor implements Decompressor {
+final class GzipDecompressor {
   /** The magic number, the method "deflate", and no flags. */
   private static final byte[] PLAIN_HEADER_PREFIX = {0x1f, (byte) 0x8b, 8, 0};
 
@@ -36,50 +28,23 @@ final class GzipDecompressor implements Decompressor {
   private static final ThreadLocal<Inflater> INFLATERS =
       ThreadLocal.withInitial(() -> new Inflater(/* nowrap= */ true));
 
-  @Override
-  public String getMessageEncoding() {
-    return "gzip";
-  }
-
-  /** {@code source} is a complete message that grpc-java has buffered. */
-  @Override
-  public InputStream decompress(InputStream source) throws IOException {
-    byte[] compressed;
-    try (source) {
-      compressed =
-          source instanceof KnownLength
-              ? source.readNBytes(source.available())
-              : source.readAllBytes();
-    }
-    byte[] request = tryInflate(compressed);
-    if (request != null) {
-      return new ByteArrayInputStream(request);
-    }
-    ByteString message = UnsafeByteOperations.unsafeWrap(compressed);
-    return isCompressed(message) && message.size() <= RequestFrame.MAX_REQUEST_BYTES
-        ? message.newInput()
-        : openStream(message);
-  }
+  private GzipDecompressor() {}
 
   static InputStream openStream(ByteString compressed) throws IOException {
     return new GZIPInputStream(compressed.newInput(), STREAM_BUFFER_BYTES);
   }
 
-  static boolean isCompressed(ByteString message) {
-    return message.size() >= HEADER_BYTES + TRAILER_BYTES
-        && message.byteAt(0) == PLAIN_HEADER_PREFIX[0];
-  }
-
-  /** Returns the size in the gzip trailer of {@code message}, or 0 if it is not compressed. */
+  /** Returns the size in the gzip trailer of {@code message}, or 0 if it is too short. */
   static long getDeclaredSize(ByteString message) {
-    if (!isCompressed(message)) {
+    if (message.size() < HEADER_BYTES + TRAILER_BYTES) {
       return 0;
     }
     ByteBuffer size = message.substring(message.size() - Integer.BYTES).asReadOnlyByteBuffer();
     return Integer.toUnsignedLong(size.order(ByteOrder.LITTLE_ENDIAN).getInt());
   }
 
-  private static byte @Nullable [] tryInflate(byte[] compressed) {
+  /** Returns null unless {@code compressed} has the usual form. */
+  static byte @Nullable [] tryInflate(byte[] compressed) {
     int deflatedBytes = compressed.length - HEADER_BYTES - TRAILER_BYTES;
     int prefixBytes = PLAIN_HEADER_PREFIX.length;
     if (deflatedBytes <= 0

@@ -1,14 +1,14 @@
 package dev.anabranch.server.api.grpc;
 
 import com.google.rpc.Code;
-import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.api.frontend.CallContext;
+import dev.anabranch.server.api.http2.ServerStream;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -17,27 +17,14 @@ import java.util.stream.Collectors;
  * <p>Closing a connection reports its calls as {@code CANCELLED}, which SDKs pass on to the
  * application. A node that stops therefore ends them with {@code UNAVAILABLE}, which SDKs retry.
  */
-final class OpenCalls {
-  private final AtomicLong callCount = new AtomicLong();
-  private final Map<Long, OpenCall> callsById = new ConcurrentHashMap<>();
-
-  /** Returns {@code result}, which {@link #failCalls} can then complete. */
-  <R> CompletableFuture<R> trackCall(CompletableFuture<R> result, CallContext context) {
-    if (!result.isDone()) {
-      Long id = callCount.incrementAndGet();
-      callsById.put(id, new OpenCall(result, context));
-      Futures.handleOutcome(result, (_, _) -> callsById.remove(id));
-    }
-    return result;
-  }
-
+record OpenCalls(Collection<GrpcConnection> connections) {
   /**
    * Completes when the waits that their SDKs would not repeat have ended. If there are any, it
    * fails the other waits, which would become as old meanwhile.
    */
   CompletableFuture<Void> drainOldWaits() {
     Map<Boolean, List<OpenCall>> waitsByAge =
-        callsById.values().stream()
+        listCalls().stream()
             .filter(call -> call.context().isLongPoll() && !call.context().isCancelled())
             .collect(Collectors.partitioningBy(call -> call.context().isPastRetryTime()));
     List<OpenCall> oldWaits = waitsByAge.getOrDefault(true, List.of());
@@ -51,7 +38,22 @@ final class OpenCalls {
   }
 
   void failCalls() {
-    callsById.values().forEach(OpenCall::failCall);
+    listCalls().forEach(OpenCall::failCall);
+  }
+
+  private List<OpenCall> listCalls() {
+    List<OpenCall> calls = new ArrayList<>();
+    for (GrpcConnection connection : connections) {
+      for (ServerStream stream : connection.listStreams()) {
+        if (stream instanceof UnaryCall call) {
+          CompletableFuture<?> result = call.findOutcome();
+          if (result != null && !result.isDone()) {
+            calls.add(new OpenCall(result, call.getContext()));
+          }
+        }
+      }
+    }
+    return calls;
   }
 
   private record OpenCall(CompletableFuture<?> result, CallContext context) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.grpc.KnownLength;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,8 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class GzipDecompressorTest {
-  private final GzipDecompressor decompressor = new GzipDecompressor();
-
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 700, 65_536, 65_537, 1_000_000})
   void restoresRequestOfAnySize(int byteCount) throws IOException {
@@ -56,8 +53,8 @@ final class GzipDecompressorTest {
   void leavesARequestThatUnderstatesItsSizeCompressed() throws IOException {
     byte[] compressed = Bytes.concat(compress(new byte[1_000_000]), compress(new byte[0]));
 
-    assertThat(decompressor.decompress(new BufferedMessage(compressed)).readAllBytes())
-        .isEqualTo(compressed);
+    assertThat(RequestFrame.createFrame(compressed, /* isCompressed= */ true))
+        .isEqualTo(new RequestFrame(ByteString.copyFrom(compressed), /* isCompressed= */ true));
   }
 
   @Test
@@ -66,15 +63,16 @@ final class GzipDecompressorTest {
     // Only a reader that reaches the end of the member finds its checksum wrong.
     member[member.length - 2 * Integer.BYTES] ^= 1;
 
-    RequestFrame frame = new RequestFrame.Accepted(ByteString.copyFrom(member)).inflateFrame();
+    RequestFrame frame = RequestFrame.createFrame(member, /* isCompressed= */ true);
 
-    assertThatThrownBy(frame::getBytes)
+    assertThatThrownBy(() -> frame.inflateBytes(RequestFrame.MAX_REQUEST_BYTES))
         .hasMessageContaining("larger than max (8388608 vs. 4194304)");
   }
 
-  private void assertSameOutcome(byte[] compressed) throws Exception {
+  private static void assertSameOutcome(byte[] compressed) throws Exception {
     assertThat(describeOutcome(() -> decompress(compressed)))
-        .isEqualTo(describeOutcome(() -> new GZIPInputStream(new BufferedMessage(compressed))));
+        .isEqualTo(
+            describeOutcome(() -> new GZIPInputStream(new ByteArrayInputStream(compressed))));
   }
 
   private static String describeOutcome(Callable<InputStream> opener) throws Exception {
@@ -85,12 +83,10 @@ final class GzipDecompressorTest {
     }
   }
 
-  private InputStream decompress(byte[] compressed) throws IOException {
-    ByteString output =
-        ByteString.readFrom(decompressor.decompress(new BufferedMessage(compressed)));
-    return GzipDecompressor.isCompressed(output)
-        ? GzipDecompressor.openStream(output)
-        : output.newInput();
+  private static InputStream decompress(byte[] compressed) throws IOException {
+    return RequestFrame.createFrame(compressed, /* isCompressed= */ true)
+        .inflateBytes(RequestFrame.MAX_REQUEST_BYTES)
+        .newInput();
   }
 
   private static byte[] createRequest(int byteCount) {
@@ -108,11 +104,5 @@ final class GzipDecompressorTest {
       output.write(request);
     }
     return compressed.toByteArray();
-  }
-
-  private static final class BufferedMessage extends ByteArrayInputStream implements KnownLength {
-    BufferedMessage(byte[] bytes) {
-      super(bytes);
-    }
   }
 }
