@@ -61,6 +61,9 @@ final class CongestionWindow {
   private long congestionEndNanos;
   private long refillEndNanos;
 
+  /** One decrease, as after a pause of the process, is no reason for a drain. */
+  private boolean hasRepeatedDecrease;
+
   private long roundStartNanos;
   private long roundEndNanos;
   private long roundPeakBytes;
@@ -84,7 +87,7 @@ final class CongestionWindow {
    */
   boolean isDraining(long nowNanos, long wallClockMillis) {
     boolean isDraining =
-        isCongested(nowNanos)
+        hasRepeatedDecrease && isCongested(nowNanos)
             && Math.floorMod(wallClockMillis, DRAIN_INTERVAL_MILLIS) < DRAIN_DURATION_MILLIS;
     if (isDraining) {
       refillEndNanos = nowNanos + REFILL_NANOS;
@@ -154,6 +157,7 @@ final class CongestionWindow {
     if (targetRatio < 1) {
       double factor = Math.clamp(targetRatio, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
       windowBytes = Math.max(MIN_BYTES, (long) (Math.min(windowBytes, roundPeakBytes) * factor));
+      hasRepeatedDecrease = isCongested(nowNanos);
       congestionEndNanos = nowNanos + CONGESTION_NANOS;
     } else if (!isCongested(nowNanos)
         || (roundPeakBytes >= windowBytes * MIN_USED_SHARE
