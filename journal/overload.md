@@ -142,3 +142,38 @@ After the first row, p99 was 48 ms in the first phase at 1,000 steps/s. In the l
 between p50 and p90 suggests one backlogged worker again. The limit on signals uses the mean wait of a namespace, so it also refuses signals for
 the idle workers. Refusing at the partition leader, which knows a workflow's sticky queue, is the next thing to try. The second run was stopped before its
 recovery and its check of results.
+
+## Starved nodes and unrelated queues
+
+A draft (843975ef) replaced these rules with queues of waiting calls. It missed 80% in its worst 10 s and did not cure [the slow updates](bugs/updates-wait-behind-a-backlog.md), so the rules stayed, and their inputs were corrected.
+
+| Fault | Change |
+| --- | --- |
+| Signals followed the wait of all tasks of their namespace | They follow the queues that they go to (from the draft) |
+| One interval of 100 ms above the target activated the limit on signals | Below twice the target, the delay must last a second |
+| Below 50 results per second the mean was zero, so a starved node saw no delay | `ResultDelay` also counts eight results in a row of over 400 ms |
+| 50 signals per second were admitted at any delay | The minimum falls above a delay of 1 s |
+| Calls that could not meet their deadline ran, and so did their retries | They are refused, and a leader drops a write that has expired before its first decision |
+| A refusal is faster than a slow write, so it speeds up a client without a backoff | It is withheld for twice the latency of results |
+| One namespace's load refused the starts of all | Only those with half the calls of the busiest give way |
+
+`check --scenario backlog --nodes 1 --scale 0.2` on two cores, one run each. No signal is retried.
+
+| Server | Failed signals beside the backlog | Their p99: steady, beside the backlog | Activities per second |
+| --- | --- | --- | --- |
+| Before | 9,975 of about 12,000 | 51, 221 ms | 749 |
+| The first change, with the third to sixth | 115 of 20,889 | 58, 332 ms | 431 |
+| Also the second | 0 of 17,186 | 64, 266 ms | about 520 |
+
+The backlog drains more slowly because the signals are now served. Their p99 is four times its steady value, and the target is two: nothing slows the dispatch of a backlog on a saturated node.
+
+`check --scenario starvation --nodes 1 --rate 100 --duration 60s` on two cores passed before and after, with 34 and 33 steps/s while starved, and the full rate within 5 s. So it does not
+reproduce the collapse that lasted three minutes at 35d1c5df. With three nodes per site at 60 steps/s it passed afterwards, without an eviction or an expired lease.
+
+## Many pending activities
+
+Each decision created a task object for every pending activity: twice for the backlog's rows at every site, with two hash sets, and again for idle polls. `DispatchableTasks.getChangedTasks` now skips the
+instances that both states share, and at most 128 activities without their own priority are candidates for a direct start.
+
+The simulator ran workflows of 200 and 2,000 activities under a profiler, once each. The samples outside its invariants, relative to those inside them, fell from 1.72 to 1.08. Its total CPU time per activity did not change
+beyond the noise, at 2.3 to 2.6 times that of 200, but the invariants are quadratic too. Real processes were not measured. Six listeners still scan the list once per decision, at 1 to 4% of the samples each.

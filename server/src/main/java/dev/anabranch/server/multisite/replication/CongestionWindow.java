@@ -87,7 +87,8 @@ final class CongestionWindow {
    */
   boolean isDraining(long nowNanos, long wallClockMillis) {
     boolean isDraining =
-        hasRepeatedDecrease && isCongested(nowNanos)
+        hasRepeatedDecrease
+            && isCongested(nowNanos)
             && Math.floorMod(wallClockMillis, DRAIN_INTERVAL_MILLIS) < DRAIN_DURATION_MILLIS;
     if (isDraining) {
       refillEndNanos = nowNanos + REFILL_NANOS;
