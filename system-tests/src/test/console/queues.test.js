@@ -24,7 +24,7 @@ test("shows a run's status, its pending activity and the last failure", async ()
 
   await page.locator("dd", { hasText: "paused" }).first().waitFor();
   await page.getByText("carrier outage").first().waitFor();
-  await page.getByRole("row", { name: /^Book \(book\) scheduled 2 .* no capacity$/ }).waitFor();
+  await page.getByRole("row", { name: /^Book \(book\) scheduled 2 .*no capacity$/ }).waitFor();
   await saveScreenshot("run-status");
 });
 
