@@ -41,14 +41,8 @@ record TargetCall(
 
   CompletableFuture<Result> applyOperation(InspectionWindow window) {
     return window
-        .runInspection(
-            () ->
-                inspector.inspectTarget(
-                    job.definition().getBatch().getNamespace(),
-                    job.progress().getBatch(),
-                    BatchSegment.getDefaultInstance(),
-                    target))
-        .thenCompose(this::applyToRun)
+        .runInspection(this::inspectTarget)
+        .thenCompose(status -> applyToRun(status, /* isConfirmed= */ false))
         .thenApply(
             outcome ->
                 new Result(
@@ -63,14 +57,22 @@ record TargetCall(
             });
   }
 
-  private CompletableFuture<Outcome> applyToRun(TargetStatus status) {
+  private CompletableFuture<TargetStatus> inspectTarget() {
+    return inspector.inspectTarget(
+        job.definition().getBatch().getNamespace(),
+        job.progress().getBatch(),
+        BatchSegment.getDefaultInstance(),
+        target);
+  }
+
+  private CompletableFuture<Outcome> applyToRun(TargetStatus status, boolean isConfirmed) {
     StartBatchOperationRequest batch = job.definition().getBatch();
     boolean isStop =
         batch.hasTerminationOperation()
             || batch.hasCancellationOperation()
             || batch.hasDeletionOperation();
     if (status.getIsLaterChain() && target.getExecution().getRunId().isEmpty()) {
-      return confirmAbsence();
+      return confirmAbsence(status, isConfirmed);
     }
     if (isStop && status.getMayBeOpened()) {
       // A stop without a run ID leaves a marker, so that no earlier request opens a run.
@@ -86,15 +88,23 @@ record TargetCall(
             && !batch.getVisibilityQuery().isEmpty();
     return status.hasRun() && !isObsolete
         ? callWorkflow(status.getRun(), status)
-        : confirmAbsence();
+        : confirmAbsence(status, isConfirmed);
   }
 
-  /** An earlier call can have ended the run, without a confirmation. */
-  private CompletableFuture<Outcome> confirmAbsence() {
+  /**
+   * An earlier call can have ended the run, without a confirmation. The confirmation covers the
+   * branch that wins by then, so the target is inspected again after it.
+   */
+  private CompletableFuture<Outcome> confirmAbsence(TargetStatus status, boolean isConfirmed) {
+    if (isConfirmed) {
+      return completedFuture(Outcome.COMPLETED);
+    }
     return intents
         .confirmWorkflow(
             job.definition().getBatch().getNamespace(), target.getExecution().getWorkflowId())
-        .thenApply(_ -> Outcome.COMPLETED);
+        .thenCompose(_ -> inspectTarget())
+        .thenCompose(
+            current -> applyToRun(current, current.getChainToken().equals(status.getChainToken())));
   }
 
   private CompletableFuture<Outcome> callWorkflow(BatchTarget run, TargetStatus status) {

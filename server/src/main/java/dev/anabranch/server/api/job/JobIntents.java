@@ -58,7 +58,7 @@ public final class JobIntents {
         .register(CONFIRM_WORKFLOW, (call, request) -> completedFuture(request));
   }
 
-  /** Completes once all that a job has read of {@code workflowId} is confirmed. */
+  /** Confirms the winning branch of {@code workflowId}, which can differ from the one last read. */
   public CompletableFuture<Empty> confirmWorkflow(String namespace, String workflowId) {
     return router.callWorkflow(
         CONFIRM_WORKFLOW,

@@ -67,15 +67,24 @@ record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) impl
         .readWorkflow(key)
         .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()))
         .thenCompose(
-            schedule -> new ScheduledWorkflows(calls, namespace, schedule).findClosedWorkflow())
+            schedule -> findConfirmedClose(new ScheduledWorkflows(calls, namespace, schedule)))
+        .thenApplyAsync(Function.identity(), partition.getSession().getLoop());
+  }
+
+  /** The confirmation covers the branch that wins by then, so the close is read again after it. */
+  private CompletableFuture<Optional<ClosedWorkflow>> findConfirmedClose(
+      ScheduledWorkflows workflows) {
+    return workflows
+        .findClosedWorkflow()
         .thenCompose(
             closed ->
                 closed.isEmpty()
                     ? completedFuture(closed)
                     : intents
-                        .confirmWorkflow(namespace, closed.get().execution().getWorkflowId())
-                        .thenApply(_ -> closed))
-        .thenApplyAsync(Function.identity(), partition.getSession().getLoop());
+                        .confirmWorkflow(
+                            workflows.namespace(), closed.get().execution().getWorkflowId())
+                        .thenCompose(_ -> workflows.findClosedWorkflow())
+                        .thenApply(current -> current.filter(closed.get()::equals)));
   }
 
   private CompletableFuture<Boolean> advanceSchedule(

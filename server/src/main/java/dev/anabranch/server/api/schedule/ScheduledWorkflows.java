@@ -273,6 +273,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
         firstRun,
         lastRun.getStatus(),
         event.hasWorkflowExecutionCompletedEventAttributes() ? result : null,
-        failure);
+        failure,
+        event.getEventTime());
   }
 }
