@@ -74,7 +74,7 @@ final class Http2ServerConnectionTest {
   @BeforeEach
   void openConnection() {
     channel.freezeTime();
-    var _ =
+    Http2ServerConnection connection =
         new Http2ServerConnection(channel, /* maxHeaderBytes= */ 1 << 10) {
           @Override
           protected ServerStream createStream(RequestHeaders headers) {
@@ -82,6 +82,7 @@ final class Http2ServerConnectionTest {
             return streams.getLast();
           }
         };
+    assertThat(connection.listStreams()).isEmpty();
     channel.writeInbound(Http2CodecUtil.connectionPrefaceBuf());
     writeFrame(SETTINGS, NO_FLAGS, 0, Unpooled.EMPTY_BUFFER);
     assertThat(readFrames())
