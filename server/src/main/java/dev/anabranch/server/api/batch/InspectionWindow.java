@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * whole page. The operations that follow are not bounded, because they wait for another site.
  */
 final class InspectionWindow {
-  private static final int WINDOW_SIZE = 100;
+  private static final int WINDOW_SIZE = 25;
 
   /** A partition without a leader must not hold up the targets of the others. */
   private static final Duration MAX_HOLD_TIME = Duration.ofMillis(100);
