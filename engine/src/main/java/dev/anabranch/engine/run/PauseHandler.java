@@ -10,6 +10,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionPausedEventAttributes;
 import io.temporal.api.history.v1.WorkflowExecutionUnpausedEventAttributes;
 import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
@@ -70,6 +71,18 @@ public final class PauseHandler {
     return run.hasPause()
         ? WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED
         : run.getStatus();
+  }
+
+  /** Returns the Paused event of the paused {@code run}, without its event ID and request ID. */
+  public static HistoryEvent describePause(RunState run) {
+    return HistoryEvent.newBuilder()
+        .setEventType(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_PAUSED)
+        .setEventTime(run.getPause().getPausedTime())
+        .setWorkflowExecutionPausedEventAttributes(
+            WorkflowExecutionPausedEventAttributes.newBuilder()
+                .setIdentity(run.getPause().getIdentity())
+                .setReason(run.getPause().getReason()))
+        .build();
   }
 
   private static void checkFields(

@@ -8,6 +8,7 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.run.CloseEvents;
+import dev.anabranch.engine.run.PauseHandler;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
@@ -426,6 +427,11 @@ public final class HistoryReader {
       RunState run = record.getRun();
       boolean followsRun =
           request.getWaitNewEvent() && !run.hasCloseEvent() && token.getLastEventId() == 0;
+      if (isCloseEventOnly && run.hasPause() && !request.getWaitNewEvent()) {
+        // The temporal CLI cannot describe a run that is not RUNNING without an event here.
+        return completedFuture(
+            createLastPage(EncodedEvents.EMPTY, List.of(PauseHandler.describePause(run))));
+      }
       if (isCloseEventOnly) {
         return completedFuture(
             run.hasCloseEvent()
