@@ -89,3 +89,41 @@ The counts are of frames that the active site sends. They show no CPU time, and 
 | 30 | 1,024 | 36.2 | 16.2 | 6.8 | 2.2 | 430 |
 
 On 30 nodes, 1,024 partitions cost 36% more data frames than 128, and twice the replication frames.
+
+## Growth on one machine
+
+Three sites at 540e162d on an idle 32-vCPU guest, 40 ms apart, under `cold` with 100 steps/s per active node. One run each. The nodes ran with
+the first JIT tier only, because 90 optimizing compilers would have taken all cores. The figures are those of the active site, and the load's are per offered step.
+
+| Nodes | Partitions | Idle CPU per node, ms/s | Open files per node | CPU per step, ms | Data KB per step | Achieved steps/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 128 | about 65 | 204 | 13.4 | 17.8 | 302 of 300 |
+| 3 | 1,024 | 135 | 201 | 14.5 | 22.7 | 301 of 300 |
+| 10 | 128 | 78 | 316 | 9.4 | 10.6 | 1,014 of 1,000, p99 1 s |
+| 10 | 1,024 | 129 | 352 | 9.3 | 14.4 | 805 of 1,000 |
+| 30 | 128 | 58 | 450 | 4.3 | 7.0 | 1,455 of 3,000 |
+| 30 | 1,024 | 209 | 537, idle | | | `bench` ended before its first phase; the cause was not recorded |
+
+**The experiment failed as a measure of CPU per step.** From 3 x 10 nodes on, the machine was saturated, so the falling cost is batching under overload. It does show that
+a node's idle cost does not grow with the node count at 128 partitions, that it has about nine more open files per further node, and that 1,024 partitions cost 8% more per step than 128 on three nodes.
+
+Frames by method, in the simulator, at 1,000 workflows of one activity per second:
+
+| Frames | 3 nodes, 128 partitions | 30 nodes, 1,024 partitions |
+| --- | --- | --- |
+| Raft, per workflow | 13.9 | 27.8 |
+| Forwarded starts and completions, per workflow | 4.1 | 7.7 |
+| Replication and watermarks, per workflow | 3.6 | 6.8 |
+| Raft, per idle node and second | 140 | 292 |
+
+Forwarding is bounded: at most every call is forwarded once. Raft frames grow because a leader's partitions have followers on all other nodes, so a cycle's messages share no frame.
+Placing them on a few fixed sets of followers would restore some of that, and concentrate a dead node's load. It was not tried.
+
+A profile of 100 simulated nodes with 1,024 partitions found two costs in the controller that grow with the product of both counts:
+
+| Cost | Before | After (4d49c81c) |
+| --- | --- | --- |
+| Planning after a node joins, on the control loop | 315 to 813 ms | 17 to 77 ms, with equal plans. It searched all nodes for replicas that could not improve |
+| The check for a missing replica in each heartbeat | A sixth of the idle site's samples | Builds no message per group; not measured again |
+
+I suspected that the greedy leader balance left busy nodes. It does not: the busiest node had the least possible count in every case but a site grown to 10 nodes (14 instead of 13).

@@ -77,3 +77,47 @@ One run, with every answer checked. A test ran on the same cores during the firs
 | The same beside eight full scans | 4.8 s |
 | Start of a batch by type and range | 6.6 s |
 | Its 32,000 signals | 38.6 s |
+
+## Answers from the indexes
+
+The table above had three causes: a count read each candidate run, a range above 256 postings was no index at all, and scans shared one FIFO queue and
+eight slots with lookups.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Intersections | Bitmaps (RoaringBitmap, Lucene), or a join of the stored postings | The join. Bitmaps need a dense number for each run: a read before each write, or an index in memory that every new leader rebuilds. The postings of one term are already in run key order. Not built, so not measured |
+| Ranges | Statistics, or a race | A race. Three quarters of each slice sort the range's run keys, and the rest continues the ordered scan, which skips once the sort is complete |
+| A range beyond memory | Refuse it, or keep its first keys | The first keys, and another pass afterwards. A node sorts 256,000 keys at most |
+| One snapshot per slice | Hold one snapshot, or track changes | Track them. The listener tells each running scan of the runs that change, and those are read instead of joined. Otherwise a run that moves within a range is missed |
+| Count by type | The join, or counters | Counters. The join of 1.8 million postings took 4.2 s in a cold process, and the counters 4 ms |
+| Counters for old data | A marker row and a backfill in every partition, or on demand | On demand. The counters by type are complete exactly if their sum equals that of the counters by status, so no marker is stored |
+| Isolation | More slots, or a second attempt | A query that needs over 32 slices on a node fails and starts again in other slots. More slots only move the threshold |
+| Order of slices | Round robin, or the fewest slices first | The fewest, in powers of two, then the oldest scan. A first draft capped the rank, which would have starved a query of 65 slices behind older long ones |
+
+A step writes no visibility row, before or after. A start writes one more counter row, and a close two. That cost was not measured.
+
+Three alternating runs on an idle machine, as in docs/performance.md: fb954b51 against addc2365. Ranges of the medians, in ms. Only the new version had a pass to warm up.
+
+| Call | Before | After | Change that causes it |
+| --- | --- | --- | --- |
+| Count by type and `Running` | 7,358, and two timeouts | 3 to 8 | Counters |
+| Count by type and keyword | 913 to 1,440 | 172 to 335 | The join |
+| Count of a range | 2,367 to 2,931 | 17 to 26 | Sorted ranges |
+| First page of that range | 2,525 to 2,537 | 20 to 23 | Sorted ranges |
+| Lookup beside eight full scans, longest | 9,403 to 9,504 | 206 to 332 | Scheduler and second attempt |
+| Start of a batch | 6,775 to 9,143 | 65 to 66 | No count |
+| Its 32,000 signals | 36,790 to 42,540 | 6,018 to 6,386; 8,539 to 11,050 in the first pass | See below |
+
+The batch, on one node with three cores of a busy machine and no other site:
+
+| Version | 32,000 signals in s | p99 of live signals in ms; 20 to 40 without a batch |
+| --- | --- | --- |
+| Indexes, pages of 500 | 17.4 | 54 |
+| Pages of 2,500, 100 concurrent loads | 7.8, 8.6; later 11.2, 8.0 | 80, 92; later 116, 100 |
+| Pages of 2,500, 25 concurrent loads, alternated with the later runs | 10.7, 9.2, 9.4 | 58, 34, 38 |
+
+We kept 25, because live calls matter more than the batch. I expected the indexes alone to fix the batch, but each page builds its candidate set again, so
+the list took as long as the calls. Reading the next page during the calls of this one would hide that and a round trip. It was not tried, because it changes when a page is confirmed.
+
+A cluster of 0.3.0 with 20,000 workflows was upgraded, and its counts were right at once. Its active site was then killed during a batch of 16,000 signals from Temporal's CLI.
+Python's SDK read every history afterwards: each target had exactly one signal.
