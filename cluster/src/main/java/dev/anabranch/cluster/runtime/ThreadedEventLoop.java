@@ -103,7 +103,7 @@ final class ThreadedEventLoop implements EventLoop {
 
   @Override
   public void executeUrgently(Runnable task) {
-    submitTask(urgentTasks, task); if (isPacing && !isCurrent()) LockSupport.unpark(thread);
+    submitTask(urgentTasks, task);
   }
 
   private void submitTask(Queue<Runnable> queue, Runnable task) {
@@ -166,8 +166,7 @@ final class ThreadedEventLoop implements EventLoop {
     closeSockets();
   }
 
-  private volatile boolean isPacing; private boolean wasCut;
-  private void runCycles() { boolean isData = thread.getName().startsWith("data"); boolean isContinued = false; long periodStart = 0;
+  private void runCycles() {
     while (!isStopped) {
       long cycleStartNanos = System.nanoTime();
       readSockets(cycleStartNanos);
@@ -176,27 +175,10 @@ final class ThreadedEventLoop implements EventLoop {
         socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS);
       }
       runDueTimers();
-      runTasks(tasks, isData ? Math.clamp(tasks.size() / 4, ThreadedTuning.minBatch, MAX_BATCH_SIZE) : MAX_BATCH_SIZE);
-      boolean isCut = isData && ThreadedTuning.minBatch < 256 && wasCut;
+      runTasks(tasks);
       runTasks(urgentTasks);
       socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS);
-      long now = System.nanoTime();
-      if (!isContinued) periodStart = cycleStartNanos;
-      isContinued = isCut;
-      long sleep = pacer.finishCycle(periodStart, now);
-      long cycle = sleep + now - periodStart;
-      sleep = periodStart + cycle * (isData ? ThreadedTuning.dataMicros : ThreadedTuning.clientMicros) / 1000 - now;
-      if (!isCut && sleep > 0) {
-        if (isData && ThreadedTuning.wake == 1) {
-          long end = now + sleep;
-          isPacing = true;
-          while (end - System.nanoTime() > 20_000) {
-            if (urgentTasks.isEmpty()) LockSupport.parkNanos(end - System.nanoTime());
-            if (!urgentTasks.isEmpty()) { runTasks(urgentTasks); socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS); }
-          }
-          isPacing = false;
-        } else LockSupport.parkNanos(sleep);
-      }
+      LockSupport.parkNanos(pacer.finishCycle(cycleStartNanos, System.nanoTime()));
     }
   }
 
@@ -225,14 +207,14 @@ final class ThreadedEventLoop implements EventLoop {
     }
   }
 
-  private void runTasks(Queue<Runnable> queue) { runTasks(queue, MAX_BATCH_SIZE); }
-  private void runTasks(Queue<Runnable> queue, int max) { wasCut = false;
-    for (int taskCount = 0; taskCount < max && !isStopped; taskCount++) {
+  private void runTasks(Queue<Runnable> queue) {
+    for (int taskCount = 0; taskCount < MAX_BATCH_SIZE && !isStopped; taskCount++) {
       Runnable task = queue.poll();
-      if (task == null) { return; }
+      if (task == null) {
+        return;
+      }
       task.run();
     }
-    wasCut = !queue.isEmpty();
   }
 
   private void closeSockets() {
