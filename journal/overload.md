@@ -167,8 +167,14 @@ A draft (843975ef) replaced these rules with queues of waiting calls. It missed 
 
 The backlog drains more slowly because the signals are now served. Their p99 is four times its steady value, and the target is two: nothing slows the dispatch of a backlog on a saturated node.
 
-`check --scenario starvation --nodes 1 --rate 100 --duration 60s` on two cores passed before and after, with 34 and 33 steps/s while starved, and the full rate within 5 s. So it does not
-reproduce the collapse that lasted three minutes at 35d1c5df. With three nodes per site at 60 steps/s it passed afterwards, without an eviction or an expired lease.
+`check --scenario starvation --nodes 1 --rate 100 --duration 60s` on two cores passed before and after, with 34 and 33 steps/s while starved, and the full rate within 5 s. With three nodes per site at 60 steps/s it passed afterwards, without an eviction or an expired lease.
+
+The collapse needs more: `--rate 300 --duration 150s --set resources.workflow-cache-size=2MiB`. One run each, side by side on two cores each. The second build has other changes too, and none was measured alone.
+
+| Server | Steps/s while starved; step p50 at its end | First 10 s afterwards | Next 20 s | Expired leases in the logs |
+| --- | --- | --- | --- | --- |
+| Before 6f617f69 | 18; over 30 s and rising | 14 | 38, at a p50 of 70 s | 2 |
+| 5029ac84 | 24; 4 s | 250 | 322 | 0 |
 
 ## Many pending activities
 
