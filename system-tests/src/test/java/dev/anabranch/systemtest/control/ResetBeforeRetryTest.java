@@ -304,8 +304,9 @@ class ResetBeforeRetryTest extends ThreeSiteFixture {
         .setBackoffCoefficient(1);
     east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
 
-    int shortChainScanCount = countScansOfAReset(/* totalRunCount= */ 250);
-    int longChainScanCount = countScansOfAReset(/* totalRunCount= */ 1_000);
+    // Both chains have closed history blocks, each of which takes a scan to find.
+    int shortChainScanCount = countScansOfAReset(/* totalRunCount= */ 1_000);
+    int longChainScanCount = countScansOfAReset(/* totalRunCount= */ 4_000);
 
     assertThat(longChainScanCount).isLessThan(2 * shortChainScanCount);
   }
