@@ -14,7 +14,7 @@ final class CommitLatencyMonitor {
   private static final long EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final double BASELINE_WEIGHT = 0.05;
   private static final double MAX_LATENCY_RATIO = 1.4;
-  private static final double MARGIN_NANOS = 300_000;
+  private static final double MARGIN_NANOS = 1_000_000;
 
   private final NodeClock clock;
   private long windowStartNanos;

@@ -174,7 +174,7 @@ class WriteAheadLogTest {
     long position = fixture.positions.getLast();
     fixture.writeBatches(1);
     String path =
-        fixture.machine.getDisk().getFilePaths().get(LogPosition.getSegment(position) - 1);
+        SegmentFormat.findSegmentPaths(fixture.process.getDisk()).get(LogPosition.getSegment(position));
     fixture.machine.getDisk().corruptFile(path, LogPosition.getOffset(position));
 
     assertThatThrownBy(() -> fixture.readPayloads(Long.MAX_VALUE))
