@@ -3,6 +3,8 @@ package dev.anabranch.cluster.consensus;
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.pages.CorruptPagesException;
+import dev.anabranch.cluster.pages.PageReader;
 import dev.anabranch.cluster.pages.PageWrite;
 import dev.anabranch.cluster.pages.PageWriter;
 import dev.anabranch.cluster.transport.NodeId;
@@ -32,11 +34,17 @@ final class PageFetch {
   private final ReplicaRows rows;
   private final PageRequest request;
   private final BitSet overwrittenPages = new BitSet();
+  private final BitSet receivedPages = new BitSet();
   private final PageWriter listener = this::recordWrite;
 
   /** Call every method on the replica's loop. */
   PageFetch(
-      HostContext host, Replica replica, ReplicaRows rows, long firstPageIndex, int pageCount) {
+      HostContext host,
+      Replica replica,
+      ReplicaRows rows,
+      long firstPageIndex,
+      int pageCount,
+      boolean isRepair) {
     this.host = host;
     this.replica = replica;
     this.rows = rows;
@@ -45,6 +53,7 @@ final class PageFetch {
             .setGroup(replica.getGroupId().getNumber())
             .setFirstPageIndex(firstPageIndex)
             .setPageCount(pageCount)
+            .setOmitsCorruptPages(isRepair)
             .setRequiredIndex(rows.getApplied().getLastPageWrite().getIndex())
             .build();
     rows.addPageListener(listener);
@@ -59,6 +68,19 @@ final class PageFetch {
       writes.addPageWrite(write);
     }
     return writes.drainEncoded();
+  }
+
+  /** Like {@link #encodePages}, without the corrupt pages of {@code reader}. */
+  static ByteString encodeIntactPages(PageReader reader, long firstPageIndex, int pageCount) {
+    ByteString writes = ByteString.EMPTY;
+    for (long index = firstPageIndex; index < firstPageIndex + pageCount; index++) {
+      try {
+        writes = writes.concat(encodePages(index, reader.readPages(index, 1)));
+      } catch (CorruptPagesException _) {
+        // The requester asks another replica for this page.
+      }
+    }
+    return writes;
   }
 
   /**
@@ -79,6 +101,17 @@ final class PageFetch {
             replica.getLoop());
   }
 
+  /** Returns the number of pages that a peer or the log has replaced. */
+  int countReplacedPages() {
+    var replacedPages = (BitSet) receivedPages.clone();
+    replacedPages.or(overwrittenPages);
+    return replacedPages.cardinality();
+  }
+
+  boolean isComplete() {
+    return countReplacedPages() == request.getPageCount();
+  }
+
   void close() {
     rows.removePageListener(listener);
   }
@@ -91,6 +124,7 @@ final class PageFetch {
   }
 
   private void storePage(PageWrite write) {
+    receivedPages.set(getRelativeIndex(write.firstPageIndex()));
     if (!overwrittenPages.get(getRelativeIndex(write.firstPageIndex()))) {
       rows.queueCopiedPage(write);
     }

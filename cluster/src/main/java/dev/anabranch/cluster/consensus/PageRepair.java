@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +75,8 @@ final class PageRepair {
 
   private CompletableFuture<?> repairRange(PageRange range) {
     int pageCount = Math.min(range.pageCount(), PageFetch.MAX_PAGE_COUNT);
-    var fetch = new PageFetch(host, replica, rows, range.firstPageIndex(), pageCount);
+    var fetch =
+        new PageFetch(host, replica, rows, range.firstPageIndex(), pageCount, /* isRepair= */ true);
     return fetchFromPeers(fetch, 0, new HashSet<>())
         .whenComplete((_, _) -> fetch.close())
         .thenCompose(
@@ -82,7 +84,7 @@ final class PageRepair {
               host.runtime()
                   .getMeterRegistry()
                   .counter("anabranch.pages.repaired")
-                  .increment(pageCount);
+                  .increment(fetch.countReplacedPages());
               return pageCount == range.pageCount()
                   ? CompletableFuture.completedFuture(true)
                   : repairRange(
@@ -92,14 +94,17 @@ final class PageRepair {
             });
   }
 
-  /** A leader waits for its peers, because the queries of an open session expect no timeout. */
-  private CompletableFuture<PageChunk> fetchFromPeers(
-      PageFetch fetch, int attemptIndex, Set<NodeId> corruptPeers) {
+  /**
+   * Merges the intact pages of the peers. A leader waits for them, because the queries of an open
+   * session expect no timeout.
+   */
+  private CompletableFuture<Void> fetchFromPeers(
+      PageFetch fetch, int attemptIndex, Set<NodeId> answeredPeers) {
     List<NodeId> peers =
         GroupMembers.decode(rows.getApplied().getMembers()).getAllMembers().stream()
             .filter(
                 node ->
-                    !node.equals(host.transport().getLocalNode()) && !corruptPeers.contains(node))
+                    !node.equals(host.transport().getLocalNode()) && !answeredPeers.contains(node))
             .toList();
     if (peers.isEmpty()
         || replica.isClosed()
@@ -112,14 +117,18 @@ final class PageRepair {
     NodeId peer = peers.get(attemptIndex % peers.size());
     return fetch
         .fetchPages(peer, FETCH_TIMEOUT)
-        .exceptionallyCompose(
-            failure -> {
-              if (ApiException.fromFailure(failure).getCode() == Code.DATA_LOSS) {
-                corruptPeers.add(peer);
+        .handle(
+            (_, failure) -> {
+              if (failure != null) {
+                return Futures.awaitDelay(replica.getLoop(), ReplicatedLog.TICK_INTERVAL)
+                    .thenCompose(_ -> fetchFromPeers(fetch, attemptIndex + 1, answeredPeers));
               }
-              return Futures.awaitDelay(replica.getLoop(), ReplicatedLog.TICK_INTERVAL)
-                  .thenCompose(_ -> fetchFromPeers(fetch, attemptIndex + 1, corruptPeers));
-            });
+              answeredPeers.add(peer);
+              return fetch.isComplete()
+                  ? CompletableFuture.<Void>completedFuture(null)
+                  : fetchFromPeers(fetch, attemptIndex + 1, answeredPeers);
+            })
+        .thenCompose(Function.identity());
   }
 
   private record PageRange(long firstPageIndex, int pageCount) {}

@@ -87,7 +87,8 @@ final class PageTransfer {
       replica.getLoop().schedule(WRITER_POLL_INTERVAL, retry);
       return;
     }
-    var fetch = new PageFetch(host, replica, rows, firstPageIndex, pageCount);
+    var fetch =
+        new PageFetch(host, replica, rows, firstPageIndex, pageCount, /* isRepair= */ false);
     Futures.handleOutcome(
         fetch.fetchPages(leader, FETCH_TIMEOUT),
         replica.getLoop(),

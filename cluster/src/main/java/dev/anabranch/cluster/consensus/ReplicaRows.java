@@ -199,8 +199,10 @@ final class ReplicaRows {
           return PageChunk.newBuilder()
               .setTotalPageCount(pages.getPageCount())
               .setWrites(
-                  PageFetch.encodePages(
-                      firstPageIndex, reader.readPages(firstPageIndex, pageCount)))
+                  request.getOmitsCorruptPages()
+                      ? PageFetch.encodeIntactPages(reader, firstPageIndex, pageCount)
+                      : PageFetch.encodePages(
+                          firstPageIndex, reader.readPages(firstPageIndex, pageCount)))
               .build();
         });
   }

@@ -54,8 +54,9 @@ final class TransferPacer {
     if (nowNanos - nextStartNanos > IDLE_NANOS) {
       setRate(2 * MIN_BYTES_PER_SECOND);
     }
+    // On a link with a long round trip, smaller chunks would lower the rate a second time.
     int byteCount =
-        Math.clamp(bytesPerSecond / CHUNKS_PER_SECOND, MIN_CHUNK_BYTES, MAX_PACED_CHUNK_BYTES);
+        Math.clamp(maxBytesPerSecond / CHUNKS_PER_SECOND, MIN_CHUNK_BYTES, MAX_PACED_CHUNK_BYTES);
     long delayNanos = Math.max(0, nextStartNanos - nowNanos);
     wasRateReached |= delayNanos > 0;
     nextStartNanos =

@@ -151,11 +151,12 @@ public final class GroupPages {
     return corruptPages;
   }
 
+  /** Reports only the first run, so that its repair needs no page that is intact here. */
   static void checkIntact(long firstPageIndex, BitSet corruptPages) {
     int firstIndex = corruptPages.nextSetBit(0);
     if (firstIndex >= 0) {
       throw new CorruptPagesException(
-          firstPageIndex + firstIndex, corruptPages.length() - firstIndex);
+          firstPageIndex + firstIndex, corruptPages.nextClearBit(firstIndex) - firstIndex);
     }
   }
 

@@ -152,7 +152,8 @@ final class CopyBenchmark implements ReplicaListener {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var network =
         new TcpPeerNetwork(
-            new TcpOptions(node, "test", List.of("east"), GROUPS.size(), address, Map.of(), 1, null),
+            new TcpOptions(
+                node, "test", List.of("east"), GROUPS.size(), address, Map.of(), 1, null),
             runtime,
             1);
     closer.register(network::close);

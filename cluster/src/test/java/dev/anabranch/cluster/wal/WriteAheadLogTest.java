@@ -174,7 +174,8 @@ class WriteAheadLogTest {
     long position = fixture.positions.getLast();
     fixture.writeBatches(1);
     String path =
-        SegmentFormat.findSegmentPaths(fixture.process.getDisk()).get(LogPosition.getSegment(position));
+        SegmentFormat.findSegmentPaths(fixture.process.getDisk())
+            .get(LogPosition.getSegment(position));
     fixture.machine.getDisk().corruptFile(path, LogPosition.getOffset(position));
 
     assertThatThrownBy(() -> fixture.readPayloads(Long.MAX_VALUE))
