@@ -27,11 +27,24 @@ The simulator's ledger still sees every transition as a row.
 
 The host was disturbed in the first run, though little in that phase. These pages were still written without AIO.
 
+One node with 6 cores and 24 MiB of store memory, so that a store of 0.5 GB has several levels. 2,500 workflows of 1,500 events, `cold` at 1,200 steps/s for 60 s. Both variants ran once, at the same time on one disk.
+
+| Packing | p50; p99, ms | Active µs | Compaction µs | KB written per step | Device reads; KB read per step | RocksDB; pages, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Off | 18; 104 | 3,771 | 57 | 17.8 | 1.7; 1 | 517; 0 |
+| At 32 KiB | 16; 54 | 3,533 | 82 | 20.3 | 3.9; 209 | 77; 477 |
+
+**No gain in written bytes was shown.** The minute may have missed the deep compactions of the larger tree. Without packing, the page cache held the whole store, which it cannot at full scale; blocks bypass it.
+Packing stays on because RocksDB is a seventh of the size, and the latency was no worse. A run with a million workflows must decide.
+
+Data of 0.3.0 with 60 workflows of 900 events was packed under load on three real processes, while two were killed and the third lost its disk. All results were right.
+
 ## Wrong guesses
 
 - **Packing at 8 KiB would cost what it saves.** It cost 160 µs more. The deletion of packed rows makes every replica read and rewrite the extent, and that read merges operands from many files.
   The costs are per packing, and the gain depends on the share of bytes that leave RocksDB. Histories at full scale average 250 KB or more, so 32 KiB keeps about 94% of them out for a quarter of the packings.
 - **The reclaimer would not notice.** It compacted the whole store after deletions of a quarter of its size, and packing deletes all that is written. Writes now offset deletions.
+- **A repair would fetch a block from one peer.** With different corrupt pages on each replica, no peer had the whole range. It now takes intact pages from several.
 
 ## Not done
 
