@@ -47,6 +47,7 @@ The parts were not measured one by one. Nor were TLS and SDK workers.
 | `GrpcProtocolTest`, written first | 25 of 25 | 25 |
 
 Both tools ran against a listener with a temporary `grpc.testing.TestService`. They are not part of CI.
+The scenarios `node-faults --seed 5` and `overload --duration 10s` passed on this server, as did the examples of the Go, Python and TypeScript SDKs.
 
 ## Options
 
