@@ -21,8 +21,9 @@ Three nodes and `cold` at 400 steps/s on three cores of a shared machine, with 1
 | 0.3.0 | 86 |
 | The draft e8694851, before its last changes | 11 |
 | This fix | 0 |
+| This fix, with 130 busy loops | 0 |
 
-The run with 11 kept no logs, so their cause is not established. The guess was a response written after the client's deadline. In the instrumented run of the fix,
+The run with 11 kept no logs, so their cause is not established. The guess was a response written after the client's deadline. In the first run of the fix,
 two attempts reached their 30 s timeout. Both were eager activities whose completion had timed out at its node, and whose release was still being repeated (cause 3). Both were revoked.
 
 ## Options
