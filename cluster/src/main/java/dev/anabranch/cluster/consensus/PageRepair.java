@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,9 +116,10 @@ final class PageRepair {
     NodeId peer = peers.get(attemptIndex % peers.size());
     return fetch
         .fetchPages(peer, FETCH_TIMEOUT)
-        .handle(
-            (_, failure) -> {
-              if (failure != null) {
+        .handle((_, failure) -> failure == null)
+        .thenCompose(
+            hasAnswered -> {
+              if (!hasAnswered) {
                 return Futures.awaitDelay(replica.getLoop(), ReplicatedLog.TICK_INTERVAL)
                     .thenCompose(_ -> fetchFromPeers(fetch, attemptIndex + 1, answeredPeers));
               }
@@ -127,8 +127,7 @@ final class PageRepair {
               return fetch.isComplete()
                   ? CompletableFuture.<Void>completedFuture(null)
                   : fetchFromPeers(fetch, attemptIndex + 1, answeredPeers);
-            })
-        .thenCompose(Function.identity());
+            });
   }
 
   private record PageRange(long firstPageIndex, int pageCount) {}
