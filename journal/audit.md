@@ -180,3 +180,62 @@ established. The later multi-site run had a lower rate: 35 operations per second
 
 **Not checked:** the lease intervals of promise 5, the version of each dispatch, the order of re-injected signals, the TypeScript SDK,
 HAProxy, schedules, local activities, retention, power cuts, old disks, two sites down, and the upgrade.
+
+## Third audit: release 0.4.0
+
+A model ran this audit. It had written none of the code but `PurgedInputScan`. Nine runs recorded 129,065 calls. They found one new wrong answer, which is fixed.
+
+**Method.** It extended an earlier model's harness, which is not in the repository, and removed the exemptions that confirmed control operations made obsolete.
+Three sites of three nodes had round trips of 40 to 150 ms, and shared four busy cores with the clients. Each run lasted 130 to 170 s, at 40 operations per second or less.
+
+- Three namespaces per run got most kinds of request through Python's gRPC stubs, with retries at other sites. Workflow workers used the Python SDK 1.39.
+- A Go SDK client and worker with default options ran 30 ledgers through the address that follows the active site, with checksummed payloads of up to 150 KB. The first run lacked them.
+- The last four runs had a workflow cache of 256 KiB, log segments of 1 MiB and padded payloads. Their nodes packed over 20 MB into history blocks in each run.
+
+| Source | Promise that the record was checked against |
+| --- | --- |
+| Guarantees 1 | A saved step repeats or loses its result only inside a lag window, and is listed. A multi-site step does neither |
+| Guarantees 2 | One open run. A site's events change only by its recorded branch switch. All sites converge |
+| Guarantees 3 | An acknowledged signal is applied once or is late, and lost signals keep their order. No run reopens after a later stop |
+| Control operations | An acknowledged update, cancellation, termination, reset or deletion stands, and nothing is listed as dropped. A refusal is final |
+| Guarantees 4 | No workflow task fails for nondeterminism. A multi-site step is dispatched only on the winner |
+| Guarantees 5 | An isolated site acknowledges nothing after 5 s |
+| Queries, visibility | A query has the earlier acknowledged writes. Lists, counts and attribute indexes match the histories |
+| Schedules | Each time starts once, and overlap policies hold |
+| Pause, drain, task queues | A paused run starts no task, and a drained site takes no write. A concurrency limit of 3 is reached and never exceeded through graceful failovers and node faults |
+
+| Commit | Faults | Calls | Fault sequences | Rollback records of all sites | Result |
+| --- | --- | --- | --- | --- | --- |
+| 72105b8c | Nodes and sites | 9,477 | 5 | 499 | Finding 2 |
+| 8ed3c00e | Repeated forced failovers | 16,594 | 4 | 3,632 | Passed |
+| 8ed3c00e | Nodes and sites | 15,199 | 7 | 1,007 | Passed |
+| 8ed3c00e | Two sites down, one-way cuts, restart of all sites | 16,235 | 5 | 686 | Passed |
+| efde3fd1 | Graceful failovers, drains and node faults | 12,086 | 10 | 0 | Passed |
+| bfd1caef, history blocks | Nodes and sites | 12,728 | 7 | 1,054 | Passed |
+| bfd1caef | Long lag, with snapshots | 17,351 | 3 | 2,342 | Finding 1, twice |
+| 0c27cfe8, new gRPC server | Nodes and sites | 14,527 | 8 | 2,844 | Passed |
+| eff74353, final | Long lag, with snapshots | 14,868 | 3 | 1,629 | Passed |
+
+1. **A schedule started a run beside an open one.** [Fixed](bugs/schedule-counts-a-rolled-back-close.md). The last run repeated that run's seed and log limit.
+2. An update's retry got `NOT_FOUND` after another chain had begun and closed. That is the known issue of `UpdateAcrossChainsTest`.
+
+A tenth run ended early without a verdict. Its script restarted one of two killed nodes and waited for it, but [both are needed](../docs/node-failures.md).
+
+**Wrong reports.** Each was traced in the record before a rule or the harness changed.
+
+- A signal whose retry was refused is a late signal, and the lost attempt of a retried update is `UNACKNOWLEDGED`.
+- The cancellation of a rolled-back run succeeds if its chain has no open run.
+- A killed worker had not recorded two reports, which looked like a fourth running attempt.
+- The padding differed between the attempts of one report, so its retry rightly got `NOT_FOUND`.
+- Retention had deleted the runs whose pauses seemed lost.
+
+**Simulator.** Of seeds 3,000,001 to 3,009,000, on three commits, four failed.
+
+| Seed | Failure | Outcome |
+| --- | --- | --- |
+| 3000132 | A signal reopened a run after a cancellation | Fixed |
+| 3000933, 3002778 | An update's retry got `NOT_FOUND` | Both predate 84334b0c, which addresses such retries after a reset, and pass after it |
+| 3007585 | A call of the script timed out | Not changed. The simulated balancer drew one node of six five times in a row, apparently the paused one |
+
+**Not checked:** power cuts, old disks, corrupt pages, clock skew, backups and upgrades; the HTTP API, fairness, rate limits and the size of the lag under its limit;
+Java and TypeScript clients; any high rate. The new rules were not tested against damaged records. No random seed was run after bfd1caef.
