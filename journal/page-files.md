@@ -1,7 +1,7 @@
 # Replicated page files
 
 **Problem.** Each step's history passes through every level of RocksDB: 57 KB were written per step at 18 GB (`large-store.md`). A model predicts 9 KB if histories are updated in place.
-This entry covers the layer that replicates such pages. No service uses it yet.
+This entry covers the layer that replicates such pages.
 
 | Decision | Rejected on paper | Reason |
 | --- | --- | --- |
@@ -59,12 +59,20 @@ The fixed 64 MiB/s needed three hours for 600 GB, on an idle site too. A source 
 | A limit on the chunks in flight | A silent leader would hold all of them until the timeout. A slow fetch lowers the rate instead |
 | `PacingBudget` | It paces a node's own work, and the receiver must divide one rate among many sources |
 
+`CopyBenchmark` copied 2 GB during 1,000 commits a second, with all three nodes in one process on three shared cores. In its one run the copy reached 74 MB/s, and the commits' p50 and p99 went
+from 0.5 and 3.6 ms to 0.9 and 7.9. The margin above 1.4 times the baseline was then 0.3 ms, and is now 1 ms. That was not measured again, so **500 MB/s has not been shown**.
+
 ## Wrong guesses
 
 - **A copy must wait for the newest entry of its chunks,** as that of rows does. Seeds 42 and 70 deadlocked: the next leader could commit that entry only with the copying replica. Pages that are ahead of the rows are harmless, so the wait is gone.
 - **Seeds 222 and 291 fail because a repair gives up.** The test was wrong, also in seed 502: more than 200 links committed without an acknowledgement, and it had the hashes of the last 200 only. It now follows each link's parents.
 - **A missing page file shows as corrupt pages.** A page beyond the end has zeros, which are valid, so a copy would have spread them. A checkpoint now records the file's size.
+- **Some peer has the whole range of a repair.** With different corrupt pages on three replicas, each peer refused it, although every page had two good copies. A repair now covers one run of corrupt pages, and merges the peers' intact ones.
+- **Chunks should shrink with the rate.** On a link with a round trip of 2 s that halved the rate again, and `SlowLinkCopyTest` failed.
 
 ## What remains
 
+- `RandomFaultTest.keepsAcknowledgedPages` ran on 900 seeds before the batched writes. None lost or changed a page. Seed 1032 fails because neither group committed more than the 200 links that the test requires.
+- A replica whose rows are ahead of its log after a power cut copies all its pages.
+- `check` corrupts log and table files, but no page file.
 - A copy starts again after a restart of its receiver. Comparing checksums would let it omit unchanged pages.

@@ -47,6 +47,18 @@ Without a spare file it also grew the segment, with a commit of the file system'
 
 Two mistakes, both found by the simulator: a named segment can follow one that has a spare name, and a member's reads of the log waited for the syncs of the renames while one thread did both.
 
+## The writer's wait for a processor
+
+A sync wakes the writer at least twice, and on a busy node it can wait for another thread's time slice each time. From Linux 6.12 on, `sched_setattr` lets any thread ask for a shorter slice, with which it
+preempts others when it wakes. A C program wrote 16 KB with `O_DSYNC` on two cores, beside three threads that were each busy half of the time. Three alternating runs, in µs:
+
+| Slice | Mean | p90 | p99 |
+| --- | --- | --- | --- |
+| Default | 993, 982, 1,260 | 3,138, 3,171, 3,576 | 6,016, 6,516, 7,259 |
+| 100 µs | 290, 371, 359 | 448, 576, 670 | 2,413, 3,437, 2,933 |
+
+It has not been measured in a node, and nodes do not use it. The candidates are the threads `wal-writer` and `background`, from `ThreadedRuntime.createThread`.
+
 ## Torn or corrupt
 
 Each record names the offset up to which the file was synced before it. Invalid bytes are a torn tail
