@@ -1,4 +1,4 @@
-package dev.anabranch.cluster.storage;
+package dev.anabranch.cluster.runtime;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -16,19 +16,21 @@ import java.util.List;
 
 /** The system calls of 64-bit Linux for which the JDK has no method. */
 @SuppressWarnings("restricted") // Every launcher passes --enable-native-access.
-final class LinuxCalls {
+public final class LinuxCalls {
   private static final String ARCHITECTURE = System.getProperty("os.arch");
   private static final boolean IS_ARM = "aarch64".equals(ARCHITECTURE);
   private static final int EINTR = 4;
 
   /** Each has its numbers on x86-64 and on AArch64. */
-  enum SystemCall {
+  public enum SystemCall {
     OPENAT(257, 56),
     CLOSE(3, 57),
     IO_SETUP(206, 0),
     IO_DESTROY(207, 1),
     IO_SUBMIT(209, 2),
-    IO_GETEVENTS(208, 4);
+    IO_GETEVENTS(208, 4),
+    SCHED_SETATTR(314, 274),
+    SCHED_GETATTR(315, 275);
 
     private final long number;
 
@@ -39,18 +41,18 @@ final class LinuxCalls {
 
   private LinuxCalls() {}
 
-  static boolean isSupported() {
+  public static boolean isSupported() {
     return "Linux".equals(System.getProperty("os.name"))
         && List.of("amd64", "aarch64").contains(ARCHITECTURE);
   }
 
   /** Returns {@code O_WRONLY | O_CLOEXEC | O_DIRECT}. */
-  static int getDirectWriteFlags() {
+  public static int getDirectWriteFlags() {
     return 0x1 | 0x80000 | (IS_ARM ? 0x10000 : 0x4000);
   }
 
   /** Repeats {@code call} if a signal interrupts it. The omitted {@code arguments} are zero. */
-  static long invokeCall(SystemCall call, long... arguments) throws IOException {
+  public static long invokeCall(SystemCall call, long... arguments) throws IOException {
     long[] values = Arrays.copyOf(arguments, 5);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
@@ -67,7 +69,7 @@ final class LinuxCalls {
     }
   }
 
-  static String describeError(int errorNumber) {
+  public static String describeError(int errorNumber) {
     try {
       var text = (MemorySegment) Functions.STRERROR.invokeExact(errorNumber);
       return text.reinterpret(Long.MAX_VALUE).getString(0);
