@@ -10,7 +10,6 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -34,10 +33,6 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ThreadedRuntime.class);
   private static final Duration IDLE_THREAD_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-
-  /** These threads run briefly between two waits for the disk, and a request waits for them. */
-  private static final Map<String, Duration> SLICES_BY_THREAD_NAME =
-      Map.of("wal-writer", Duration.ofNanos(100_000), "background", Duration.ofNanos(100_000));
 
   private final NodeClock clock = new SystemClock();
   private final RandomGenerator random = () -> ThreadLocalRandom.current().nextLong();
@@ -255,15 +250,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
   /** Netty's buffer pools have per-thread caches only in threads of its own class. */
   private Thread createThread(String name, Runnable task) {
-    Duration slice = SLICES_BY_THREAD_NAME.get(name.replaceFirst("-[0-9]+$", ""));
-    Runnable body =
-        () -> {
-          if (slice != null) {
-            TimeSlices.requestSlice(slice);
-          }
-          task.run();
-        };
-    Thread thread = new FastThreadLocalThread(body, threadNamePrefix + name);
+    Thread thread = new FastThreadLocalThread(task, threadNamePrefix + name);
     thread.setDaemon(true);
     thread.setUncaughtExceptionHandler(
         (_, cause) -> halt("uncaught exception in thread " + name, cause));

@@ -4,8 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
-import dev.anabranch.cluster.runtime.LinuxCalls;
-import dev.anabranch.cluster.runtime.LinuxCalls.SystemCall;
+import dev.anabranch.cluster.storage.LinuxCalls.SystemCall;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -1,7 +1,6 @@
 package dev.anabranch.cluster.storage;
 
-import dev.anabranch.cluster.runtime.LinuxCalls;
-import dev.anabranch.cluster.runtime.LinuxCalls.SystemCall;
+import dev.anabranch.cluster.storage.LinuxCalls.SystemCall;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.anabranch.cluster.runtime.LinuxCalls;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,4 +1,4 @@
-package dev.anabranch.cluster.runtime;
+package dev.anabranch.cluster.storage;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -16,21 +16,19 @@ import java.util.List;
 
 /** The system calls of 64-bit Linux for which the JDK has no method. */
 @SuppressWarnings("restricted") // Every launcher passes --enable-native-access.
-public final class LinuxCalls {
+final class LinuxCalls {
   private static final String ARCHITECTURE = System.getProperty("os.arch");
   private static final boolean IS_ARM = "aarch64".equals(ARCHITECTURE);
   private static final int EINTR = 4;
 
   /** Each has its numbers on x86-64 and on AArch64. */
-  public enum SystemCall {
+  enum SystemCall {
     OPENAT(257, 56),
     CLOSE(3, 57),
     IO_SETUP(206, 0),
     IO_DESTROY(207, 1),
     IO_SUBMIT(209, 2),
-    IO_GETEVENTS(208, 4),
-    SCHED_SETATTR(314, 274),
-    SCHED_GETATTR(315, 275);
+    IO_GETEVENTS(208, 4);
 
     private final long number;
 
@@ -41,18 +39,18 @@ public final class LinuxCalls {
 
   private LinuxCalls() {}
 
-  public static boolean isSupported() {
+  static boolean isSupported() {
     return "Linux".equals(System.getProperty("os.name"))
         && List.of("amd64", "aarch64").contains(ARCHITECTURE);
   }
 
   /** Returns {@code O_WRONLY | O_CLOEXEC | O_DIRECT}. */
-  public static int getDirectWriteFlags() {
+  static int getDirectWriteFlags() {
     return 0x1 | 0x80000 | (IS_ARM ? 0x10000 : 0x4000);
   }
 
   /** Repeats {@code call} if a signal interrupts it. The omitted {@code arguments} are zero. */
-  public static long invokeCall(SystemCall call, long... arguments) throws IOException {
+  static long invokeCall(SystemCall call, long... arguments) throws IOException {
     long[] values = Arrays.copyOf(arguments, 5);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
@@ -69,7 +67,7 @@ public final class LinuxCalls {
     }
   }
 
-  public static String describeError(int errorNumber) {
+  static String describeError(int errorNumber) {
     try {
       var text = (MemorySegment) Functions.STRERROR.invokeExact(errorNumber);
       return text.reinterpret(Long.MAX_VALUE).getString(0);
