@@ -127,3 +127,5 @@ That ended the stall, but not the I/O: a group without a quorum still rewrote su
 filled enough segments to expire its own start. Measuring from the end of the last rewrite would not stop several groups from expiring
 each other. The node now counts the bytes that all its replicas rewrite, and a replica rewrites again only after the log has grown by
 `retained-log-size` without them.
+
+The code for the time slice is 5eb59944, removed in da9fdaf9. A trial in a node showed no gain ([socket-loops.md](socket-loops.md)).
