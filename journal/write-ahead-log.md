@@ -128,4 +128,4 @@ filled enough segments to expire its own start. Measuring from the end of the la
 each other. The node now counts the bytes that all its replicas rewrite, and a replica rewrites again only after the log has grown by
 `retained-log-size` without them.
 
-The code for the time slice is 5eb59944, removed in da9fdaf9. A trial in a node showed no gain ([socket-loops.md](socket-loops.md)).
+The code for the time slice is 5eb59944, removed in da9fdaf9. That code never ran in a node, and an earlier trial showed no gain ([socket-loops.md](socket-loops.md)).
