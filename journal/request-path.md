@@ -2,7 +2,7 @@
 
 ## Problem
 
-A cold step allocates about 300 KB and changes threads about 11 times. The aims are 60 KB and 4. No change has been made yet: this is the profile to start from.
+A cold step allocates about 300 KB and changes threads about 11 times. The aims are 60 KB and 4. Both are missed: the profile is flat, and the changes below gain about 1% of the CPU.
 
 ## Profile
 
@@ -25,3 +25,56 @@ It is one run: 15 s of CPU samples and 6 s of allocation samples. A sample count
 
 The engine's protobuf building and the second parse were expected to be large. Together they are under 5% of the CPU, and no method of the router or the engine has over 1%.
 The store's classes allocate more than 60 KB by themselves, so that aim needs the new store first.
+
+## Fewer copies and streams
+
+254b347a, against 84334b0c. One profile each, as above, at 1,000 steps/s on 4 shared cores. The figures are shares of a node's samples.
+
+| Change | CPU, % | Allocation, % |
+| --- | --- | --- |
+| A history joins its response as a rope (`StartedTasks`, `LeaderCall`, `Ropes`) | 1.8, then about 1.5 | 6.8, then 1.9 |
+| Tokens are coded in one array | 1.2, then 1.0 | 2.5, then 2.3 |
+| `KeyBuilder` without a stream | 0.4, then 0.4 | 1.9, then 1.6 |
+| No streams in `listPauseInfo`, `findOperation` and `listActivityQueues` | 1.2, then under 0.3 each | 2.2, then under 0.4 each |
+
+A signal with a request ID is now forwarded as it arrived. That was not measured by itself.
+The totals do not show the gain: 9.3 and 9.7 s of CPU in 15 s, and 605 and 618 MB in 6 s. Other commits lie between the two, and the second profile has a metrics scrape of 3%.
+
+## Protobuf's virtual calls
+
+Interface and virtual call stubs take 5% of the CPU, and protobuf 15%. Three nodes of one cluster ran different variants at once, at 1,100 steps/s. One profile of 30 s:
+
+| Node | CPU, s | Protobuf, % | Stubs, % |
+| --- | --- | --- | --- |
+| Unchanged | 19.6 | 15.3 | 4.9 |
+| Forced inlining of `computeMessageSize`, `writeMessage` and `readMessage` | 19.5 | 15.8 | 4.2 |
+| The jar of protobuf-java 4.36.1 | 18.8 | 15.0 | 4.3 |
+
+Neither was kept. The script did not confirm that the restarted nodes had taken their jar and options, so this does not rule them out.
+
+## Pacing and the length of a batch
+
+A step waits for about a dozen loop cycles. A data loop reads its sockets, and sends its proposals, only when its task queue is empty or 256 tasks have run.
+The guess was that shorter batches, or no pacing, would cut the p50, which [decides the main number](tail-of-cold-steps.md).
+64b36180 switches the variants at run time, and 718b3769 removes it. Three nodes and the load generator shared 4 cores, at 1,300 steps/s, in five rounds of 4 s. The first round was still warming up, and is left out.
+
+| Variant | p50, ms | p99, ms | µs per step |
+| --- | --- | --- | --- |
+| Default | 29, 28, 26, 19 | 98, 93, 67, 49 | 1,338 |
+| Batches of 6 tasks, or a quarter of the queue | 31, 28, 23, 18 | 112, 80, 69, 54 | 1,351 |
+| That, and a finished sync ends the pacing sleep | 28, 24, 21, 18 | 92, 92, 59, 49 | 1,346 |
+| No pacing | 43, 24, 22, 18 | 168, 85, 64, 51 | 1,294 |
+| No pacing of the client loop | 22, 40, 21, 20 | 262, 177, 71, 64 | 1,324 |
+| Cycles of 2 ms | 25, 24, 22, 16 | 73, 65, 66, 41 | 1,346 |
+
+This decides nothing. Each thread waited longer for a core than it ran, and a loop was about 29% busy, where pacing only begins. A second series, with one core per node at 800 steps/s, was as noisy.
+The run on an idle machine failed, because `bench --cores` refuses `--phases`. No default was changed. Repeat it with 6 cores at 3,500 steps/s, and with 12 at 5,500.
+
+## Not built
+
+| Change | Upper bound from the profile, % of the CPU |
+| --- | --- |
+| Pass the parsed request and token to a local leader | 1.5 |
+| `PendingCalls` without a sorted set | 0.5 |
+| Encode frames in the socket's buffer | 0.7 |
+| Fewer log syncs at low rates | 10, at 1,000 steps/s |
