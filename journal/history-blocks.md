@@ -37,6 +37,9 @@ One node with 6 cores and 24 MiB of store memory, so that a store of 0.5 GB has 
 **No gain in written bytes was shown.** The minute may have missed the deep compactions of the larger tree. Without packing, the page cache held the whole store, which it cannot at full scale; blocks bypass it.
 Packing stays on because RocksDB is a seventh of the size, and the latency was no worse. A run with a million workflows must decide.
 
+**The whole release is slower at saturation than 0.3.0, and packing is the suspect.** `cold` with 15,000 workflows on 6 cores, three alternating runs on a disturbed host: 3,874 to 4,301 steps/s against 4,134 to 4,886,
+at a p99 of 733 to 901 ms against 251 to 305. The store writer took 133 µs against 84, and background threads 136 against 104. Packing was not isolated. The guess that 32 KiB would be neutral on a small store was not measured before it became the default.
+
 Data of 0.3.0 with 60 workflows of 900 events was packed under load on three real processes, while two were killed and the third lost its disk. All results were right.
 
 ## Wrong guesses
