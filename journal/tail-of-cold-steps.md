@@ -77,3 +77,20 @@ Column families were not built: they would separate histories from short-lived r
 Its profile is flat: a quarter each parses responses, sends requests and serves connections. One wake-up per call, instead of three, did not lower its CPU time of about
 1,600 µs per step, of which the connections' threads still take 440. What removes the cap is three connections per node in place of one: for polls, for completions, and for signals and histories.
 More connections give the server smaller batches, so the workload is not easier.
+
+## Release 0.4.0 against 0.3.0
+
+6f1198a6 against 35d1c5df; [the results](../docs/performance.md#cold-steps-per-core) have the command. The virtual cores waited for the host for 678, 703 and 526 s in the new runs,
+and for 984, 456 and 314 s in the old. The runs above mostly waited under 7 s, so their rates are not comparable. Medians of the closed loops, in µs per step:
+
+| Threads | Active, 0.4.0 | Active, 0.3.0 | Standby, 0.4.0 | Standby, 0.3.0 |
+| --- | --- | --- | --- | --- |
+| gRPC loops | 176 | 246 | | |
+| Data loops | 402 | 367 | 201 | 163 |
+| The store's writer | 133 | 84 | 119 | 69 |
+| Background reads | 136 | 104 | 67 | 34 |
+| Compaction | 93 | 86 | 98 | 79 |
+
+The gRPC server's gain is there, and the store takes more than that back. Disk reads per step rose from 1.1 to 2.0. That points at the packing of [history blocks](history-blocks.md),
+which no run isolated. The cause of the new p99 of 0.7 to 0.9 s in the closed loop, the first phase of each run, is unknown; the growth of the page files is a guess.
+With `--cores 6`, no rate near 15,000 steps/s was reached, so the generator's limit is computed and not measured.
