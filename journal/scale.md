@@ -127,3 +127,11 @@ A profile of 100 simulated nodes with 1,024 partitions found two costs in the co
 | The check for a missing replica in each heartbeat | A sixth of the idle site's samples | Builds no message per group; not measured again |
 
 I suspected that the greedy leader balance left busy nodes. It does not: the busiest node had the least possible count in every case but a site grown to 10 nodes (14 instead of 13).
+
+## Cold state at full scale
+
+**The question.** Do 3 x 30 nodes with 30 million open workflows and 40,000 workers per site hold 10,000 cold steps/s at a p99 of 50 ms, also through the
+loss of a node and of the active site? What is the highest rate, what limits it, and how does its rate per core compare with that of three nodes?
+
+One 32-core machine cannot answer it. It saturates at 3 x 10 nodes and 1,000 steps/s (above), and 90 nodes need about 500 GB of disk for that population.
+The node count is part of the question, so the smallest cluster has 90 servers, load generators for 45,000 steps/s, and a deployment of 3 x 3 nodes on equal machines for the comparison.
