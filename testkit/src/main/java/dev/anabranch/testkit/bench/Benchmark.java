@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.anabranch.testkit.client.SiteClient;
 import dev.anabranch.testkit.cluster.Polling;
+import io.grpc.CompressorRegistry;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import java.io.Closeable;
 import java.io.IOException;
@@ -68,6 +69,9 @@ public final class Benchmark {
     List<SiteClient> workerConnections = new ArrayList<>();
     List<BenchWorker> workers = new ArrayList<>();
     CacheMissCounter missCounter = new CacheMissCounter();
+    if (options.driver() == BenchOptions.Driver.PROTOCOL) {
+      CompressorRegistry.getDefaultInstance().register(new PooledGzipCompressor());
+    }
     try {
       options.addresses().forEach(address -> sites.add(connectTo(address, options, missCounter)));
       Benchmark benchmark = new Benchmark(options, sites, missCounter, progress);

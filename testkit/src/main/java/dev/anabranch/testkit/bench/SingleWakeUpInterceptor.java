@@ -1,10 +1,17 @@
 package dev.anabranch.testkit.bench;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
+import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -108,12 +115,21 @@ final class SingleWakeUpInterceptor implements ClientInterceptor {
           listener.onHeaders(headers);
         }
         if (response != null) {
-          listener.onMessage(method.parseResponse(new ByteArrayInputStream(response)));
+          listener.onMessage(parseResponse(response));
         }
         return status;
-      } catch (RuntimeException exception) {
+      } catch (IOException | RuntimeException exception) {
         return Status.fromThrowable(exception);
       }
+    }
+
+    /** The payloads of the result refer to {@code bytes}, where gRPC's parser would copy them. */
+    private R parseResponse(byte[] bytes) throws IOException {
+      var marshaller = (MethodDescriptor.PrototypeMarshaller<R>) method.getResponseMarshaller();
+      var prototype = (MessageLite) requireNonNull(marshaller.getMessagePrototype());
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+      input.enableAliasing(true);
+      return marshaller.getMessageClass().cast(prototype.getParserForType().parseFrom(input));
     }
   }
 
@@ -126,6 +142,12 @@ final class SingleWakeUpInterceptor implements ClientInterceptor {
     @Override
     public byte[] parse(InputStream stream) {
       try {
+        // The stream of an uncompressed message knows its length.
+        if (stream instanceof KnownLength) {
+          byte[] bytes = new byte[stream.available()];
+          ByteStreams.readFully(stream, bytes);
+          return bytes;
+        }
         return stream.readAllBytes();
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
