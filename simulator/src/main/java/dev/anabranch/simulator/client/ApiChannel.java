@@ -37,6 +37,9 @@ public final class ApiChannel {
       new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2));
   private static final long MAX_LATENCY_NANOS = 500_000;
 
+  /** After this many timeouts in a row, a balancer's health check has excluded a paused node. */
+  private static final int MAX_TIMEOUT_COUNT_PER_NODE = 3;
+
   private final Scheduler scheduler;
 
   private final CallHeaders headers;
@@ -45,6 +48,8 @@ public final class ApiChannel {
   private final Map<ApiEndpoint, OptionalLong> lastProbeNanos = new HashMap<>();
   private SiteBalancer balancer;
   private @Nullable ApiEndpoint endpoint;
+  private @Nullable ApiEndpoint timedOutEndpoint;
+  private int timeoutCount;
   private int connectionEpoch;
   private boolean isClosed;
 
@@ -158,7 +163,7 @@ public final class ApiChannel {
       this.request = request;
       this.timeout = timeout;
       this.timeoutTask =
-          scheduler.schedule(timeout, () -> failLocally(Code.DEADLINE_EXCEEDED, "client timeout"));
+          scheduler.schedule(timeout, this::handleTimeout);
     }
 
     void connect() {
@@ -168,7 +173,7 @@ public final class ApiChannel {
       if (endpoint == null
           || !endpoint.getProcess().isAlive()
           || endpoint.getConnectionEpoch() != connectionEpoch) {
-        endpoint = balancer.selectEndpoint();
+        endpoint = balancer.selectEndpoint(timeoutCount >= MAX_TIMEOUT_COUNT_PER_NODE ? timedOutEndpoint : null);
       }
       ApiEndpoint target = endpoint;
       if (target == null) {
@@ -194,6 +199,12 @@ public final class ApiChannel {
             .execute(() -> requireNonNull(context).cancelCall());
       }
       finishCall(null, new ApiException(code, message));
+    }
+
+    private void handleTimeout() {
+      timeoutCount = server == timedOutEndpoint ? timeoutCount + 1 : 1;
+      timedOutEndpoint = server;
+      failLocally(Code.DEADLINE_EXCEEDED, "client timeout");
     }
 
     private void handleDisconnect() {
@@ -230,6 +241,7 @@ public final class ApiChannel {
       if (balancer.shouldLoseResponse()) {
         failLocally(Code.UNAVAILABLE, "response lost");
       } else if (attempts.contains(this)) {
+        timeoutCount = 0;
         finishCall(response, failure == null ? null : ApiException.fromFailure(failure));
       }
     }

@@ -49,9 +49,10 @@ public final class SiteBalancer {
     return new ApiChannel(scheduler, this, headers);
   }
 
-  @Nullable ApiEndpoint selectEndpoint() {
+  /** Selects {@code avoidedEndpoint} only if no other endpoint is serving. */
+  @Nullable ApiEndpoint selectEndpoint(@Nullable ApiEndpoint avoidedEndpoint) {
     endpoints.removeIf(endpoint -> !endpoint.getProcess().isAlive());
-    List<ApiEndpoint> serving = endpoints.stream().filter(ApiEndpoint::isServing).toList();
+    List<ApiEndpoint> serving = endpoints.stream().filter(each -> each.isServing() && each != avoidedEndpoint).toList();
     List<ApiEndpoint> candidates = serving.isEmpty() ? endpoints : serving;
     return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
   }

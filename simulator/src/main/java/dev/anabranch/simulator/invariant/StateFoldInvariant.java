@@ -8,6 +8,7 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -20,6 +21,7 @@ import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -148,15 +150,26 @@ final class StateFoldInvariant implements Invariant {
     if (!state.hasLastControlId() && isReclaimed(tip, expected.getLastControlId())) {
       cleared.clearLastControlId();
     }
-    int activityCount =
-        Math.min(state.getRun().getActivitiesCount(), expected.getRun().getActivitiesCount());
-    for (int index = 0; index < activityCount; index++) {
-      if (!state.getRun().getActivities(index).hasBarrierId()
-          && isReclaimed(tip, expected.getRun().getActivities(index).getBarrierId())) {
-        cleared.getRunBuilder().getActivitiesBuilder(index).clearBarrierId();
-      }
+    if (expected.hasRun()) {
+      RunState.Builder run = cleared.getRunBuilder();
+      clearReclaimedBarriers(
+          run.getActivitiesBuilderList(), state.getRun().getActivitiesList(), tip);
+      clearReclaimedBarriers(
+          run.getAbandonedActivitiesBuilderList(),
+          state.getRun().getAbandonedActivitiesList(),
+          tip);
     }
     return cleared.build();
+  }
+
+  private static void clearReclaimedBarriers(
+      List<PendingActivity.Builder> expected, List<PendingActivity> actual, StoredTransition tip) {
+    for (int index = 0; index < Math.min(expected.size(), actual.size()); index++) {
+      if (!actual.get(index).hasBarrierId()
+          && isReclaimed(tip, expected.get(index).getBarrierId())) {
+        expected.get(index).clearBarrierId();
+      }
+    }
   }
 
   private static boolean isReclaimed(StoredTransition tip, TransitionId ancestorId) {
