@@ -162,8 +162,7 @@ public final class ApiChannel {
       this.method = method;
       this.request = request;
       this.timeout = timeout;
-      this.timeoutTask =
-          scheduler.schedule(timeout, this::handleTimeout);
+      this.timeoutTask = scheduler.schedule(timeout, this::handleTimeout);
     }
 
     void connect() {
@@ -173,7 +172,9 @@ public final class ApiChannel {
       if (endpoint == null
           || !endpoint.getProcess().isAlive()
           || endpoint.getConnectionEpoch() != connectionEpoch) {
-        endpoint = balancer.selectEndpoint(timeoutCount >= MAX_TIMEOUT_COUNT_PER_NODE ? timedOutEndpoint : null);
+        endpoint =
+            balancer.selectEndpoint(
+                timeoutCount >= MAX_TIMEOUT_COUNT_PER_NODE ? timedOutEndpoint : null);
       }
       ApiEndpoint target = endpoint;
       if (target == null) {

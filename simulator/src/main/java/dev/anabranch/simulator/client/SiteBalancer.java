@@ -52,7 +52,8 @@ public final class SiteBalancer {
   /** Selects {@code avoidedEndpoint} only if no other endpoint is serving. */
   @Nullable ApiEndpoint selectEndpoint(@Nullable ApiEndpoint avoidedEndpoint) {
     endpoints.removeIf(endpoint -> !endpoint.getProcess().isAlive());
-    List<ApiEndpoint> serving = endpoints.stream().filter(each -> each.isServing() && each != avoidedEndpoint).toList();
+    List<ApiEndpoint> serving =
+        endpoints.stream().filter(each -> each.isServing() && each != avoidedEndpoint).toList();
     List<ApiEndpoint> candidates = serving.isEmpty() ? endpoints : serving;
     return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
   }
