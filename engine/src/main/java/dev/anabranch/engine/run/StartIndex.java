@@ -39,7 +39,7 @@ public final class StartIndex {
 
   /** Returns whether an earlier release, which wrote no entry, can have replaced a run. */
   public static boolean hasUnlistedStarts(WorkflowState state) {
-    RunState run = state.hasRun() ? state.getRun() : state.getDeletedRun();
+    RunState run = getLastRun(state);
     return run.hasOrigin()
         && (!run.getOrigin().hasRequestScope()
             || run.getOrigin().getRequestScope().getHasUnlistedStarts());
@@ -62,12 +62,16 @@ public final class StartIndex {
 
   /** Makes the run of a start or a reset current, and lists the requests of the replaced run. */
   static void appendOrigin(Decision decision, RunStarted.Builder origin) {
-    RunState replacedRun = decision.getRun();
+    RunState replacedRun = getLastRun(decision.getState());
+    // A deleted run can leave earlier runs of its chain, unless it was the first.
+    boolean hasStoredRuns =
+        decision.getState().hasRun()
+            || !replacedRun.getRunId().equals(Runs.getFirstRunId(replacedRun));
     origin.getRequestScopeBuilder().setHasUnlistedStarts(hasUnlistedStarts(decision.getState()));
     decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
     for (String requestId : listRequestIds(replacedRun.getOrigin())) {
       StartResult result = StartHandler.findEarlierResult(replacedRun, requestId);
-      if (result != null && !listRequestIds(origin).contains(requestId)) {
+      if (hasStoredRuns && result != null && !listRequestIds(origin).contains(requestId)) {
         recordResult(decision, requestId, result, replacedRun);
       }
     }
@@ -80,6 +84,11 @@ public final class StartIndex {
         result.toStored().toBuilder()
             .setOriginRunId(run.getOrigin().getLineage().getOriginRunId())
             .build());
+  }
+
+  /** Returns the current run or, after its deletion, its summary. */
+  private static RunState getLastRun(WorkflowState state) {
+    return state.hasRun() ? state.getRun() : state.getDeletedRun();
   }
 
   private static Set<String> listRequestIds(RunStartedOrBuilder origin) {
