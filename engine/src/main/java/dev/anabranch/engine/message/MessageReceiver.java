@@ -39,9 +39,13 @@ public final class MessageReceiver {
     if (message.hasChildModeCommand()) {
       return ChildModes.listInputIds(message.getChildMessageId());
     }
-    return Stream.of(message.getId(), message.getPendingChildMessageId())
-        .filter(id -> !id.isEmpty())
-        .map(InputIds::forMessage)
+    Stream<String> inputIds =
+        Stream.of(message.getId(), message.getPendingChildMessageId())
+            .filter(id -> !id.isEmpty())
+            .map(InputIds::forMessage);
+    return (isStop(message)
+            ? Stream.concat(inputIds, Stream.of(getStopMarkerId(message)))
+            : inputIds)
         .toList();
   }
 
@@ -68,6 +72,9 @@ public final class MessageReceiver {
         if (ChildModes.terminatesOrphan(message)
             && message.getSender().getWorkflowId().equals(decision.getWorkflowId())) {
           // The sender has terminated itself.
+          yield toReply(Outcome.OUTCOME_ACCEPTED);
+        }
+        if (hasStopMarker(message, inputs)) {
           yield toReply(Outcome.OUTCOME_ACCEPTED);
         }
         InputOccurrence earlier = inputs.findInput(inputId);
@@ -113,6 +120,15 @@ public final class MessageReceiver {
   public static boolean isStop(WorkflowMessage message) {
     return message.hasRequestEvent()
         && !message.getRequestEvent().hasWorkflowExecutionSignaledEventAttributes();
+  }
+
+  /** Returns whether an earlier delivery of {@code message} found no run, and wrote a marker. */
+  public static boolean hasStopMarker(WorkflowMessage message, RequestTable inputs) {
+    return isStop(message) && inputs.hasInput(getStopMarkerId(message));
+  }
+
+  private static String getStopMarkerId(WorkflowMessage message) {
+    return InputIds.forStopMarker(InputIds.forMessage(message.getId()));
   }
 
   /** Returns false if {@code message} addresses whichever run of its target is current. */

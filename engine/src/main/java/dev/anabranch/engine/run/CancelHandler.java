@@ -3,6 +3,7 @@ package dev.anabranch.engine.run;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
 
+import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.RollbackTermination;
@@ -15,15 +16,26 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionCancelRequestedEventAttributes;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
+import java.util.List;
 
 /** Asks a run to cancel itself. */
 public final class CancelHandler {
   private CancelHandler() {}
 
+  /** Returns the keys under which the request table can have the request {@code requestId}. */
+  public static List<String> listInputIds(String requestId) {
+    String inputId = InputIds.forCancel(requestId);
+    return List.of(inputId, InputIds.forStopMarker(inputId));
+  }
+
+  public static boolean isDuplicate(RequestTable table, String requestId) {
+    return listInputIds(requestId).stream().anyMatch(table::hasInput);
+  }
+
   /**
    * Adds no event if the run has already been asked, and only records the request if it is closed.
    *
-   * @param isDuplicate whether the branch has {@link InputIds#forCancel} of the request ID
+   * @param isDuplicate the result of {@link #isDuplicate}
    */
   public static void requestCancel(
       Decision decision, RequestCancelWorkflowExecutionRequest request, boolean isDuplicate) {
@@ -39,13 +51,15 @@ public final class CancelHandler {
       recordCancelOfClosedRun(decision, request, run);
       return;
     }
+    InputReceipt receipt = createReceipt(decision, request, run);
     if (isCancelable(run)) {
-      deliverCancel(
-          decision, createEvent(decision, request), createReceipt(decision, request, run));
+      deliverCancel(decision, createEvent(decision, request), receipt);
+      StopMarkers.recordStop(decision);
+    } else {
+      // A second request covers the signals since the first, and keeps a stranded successor from
+      // winning.
+      StopMarkers.recordStopWithReceipt(decision, receipt.getInputId());
     }
-    // A second request covers the signals since the first, and keeps a stranded successor from
-    // winning.
-    StopMarkers.recordStop(decision);
   }
 
   /** Returns whether the start of {@code run} rolled back, and the current run has its chain. */

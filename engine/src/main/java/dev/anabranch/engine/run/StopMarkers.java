@@ -7,6 +7,7 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.VersionClaimed;
 import dev.anabranch.protocol.transition.WorkflowStopped;
 import io.temporal.api.history.v1.HistoryEvent;
 
@@ -28,6 +29,19 @@ public final class StopMarkers {
       decision.appendRecord(
           TransitionRecord.newBuilder().setWorkflowStopped(WorkflowStopped.getDefaultInstance()));
     }
+  }
+
+  /**
+   * Like {@link #recordStop}, for the cancellation {@code inputId}, which has no input record. The
+   * request table then has {@link InputIds#forStopMarker}, so that no retry cancels a later run.
+   */
+  public static void recordStopWithReceipt(Decision decision, String inputId) {
+    TransitionRecord.Builder record = TransitionRecord.newBuilder();
+    record.getCallBuilder().setCallId(InputIds.getCallId(InputIds.forStopMarker(inputId)));
+    decision.appendRecord(
+        decision.getContext().formatVersion() < FormatVersions.VERSION_4
+            ? record.setVersionClaimed(VersionClaimed.getDefaultInstance())
+            : record.setWorkflowStopped(WorkflowStopped.getDefaultInstance()));
   }
 
   /** Returns whether the workflow ID was stopped after the transition {@code originId}. */

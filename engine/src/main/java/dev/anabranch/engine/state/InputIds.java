@@ -185,6 +185,11 @@ public final class InputIds {
     return forCall("/start/" + requestId);
   }
 
+  /** The key of the cancellation {@code inputId}, if its only record is a stop marker. */
+  public static String forStopMarker(String inputId) {
+    return forCall("/stop/" + inputId);
+  }
+
   /** The key of a pause, or of an unpause unless {@code isPause}. */
   public static String forPause(boolean isPause, String requestId) {
     return forCall((isPause ? "/pause/" : "/unpause/") + requestId);

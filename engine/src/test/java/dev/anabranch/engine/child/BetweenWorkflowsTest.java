@@ -18,6 +18,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.run.StopMarkers;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
@@ -130,6 +132,19 @@ class BetweenWorkflowsTest {
     parent.deliverMessagesTo(child);
 
     assertThat(child.getRun().getCancelRequested()).isTrue();
+  }
+
+  @Test
+  void repeatedCancellationThatWroteAStopMarkerDoesNotReachALaterRun() {
+    parent.completeTask(cancelWorkflow("leg"));
+    String inputId = InputIds.forMessage(parent.getState().getOutbox(0).getId());
+    child.execute(decision -> StopMarkers.recordStopWithReceipt(decision, inputId));
+    child.start(_ -> {});
+
+    parent.deliverMessagesTo(child);
+
+    assertThat(child.getRun().getCancelRequested()).isFalse();
+    assertThat(parent.getEventTypes(6)).startsWith("ExternalWorkflowExecutionCancelRequested");
   }
 
   @Test

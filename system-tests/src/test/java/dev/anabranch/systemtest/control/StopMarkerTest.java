@@ -162,6 +162,45 @@ class StopMarkerTest extends PaymentFixture {
     assertThat(getCurrentRunId(east)).isEqualTo(runId);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriedCancellationOfAnUnknownWorkflowIsRecognized(boolean hasLaterRun) {
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    central.getClient().failOverByForce();
+    var method = WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod();
+    var request = scenario.getRequests().createCancel(WORKFLOW_ID);
+    central.getClient().call(method, request);
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(20));
+    if (hasLaterRun) {
+      central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    }
+
+    central.getClient().call(method, request);
+
+    if (hasLaterRun) {
+      assertThat(central.getClient().getHistory(WORKFLOW_ID, ""))
+          .noneMatch(event -> event.hasWorkflowExecutionCancelRequestedEventAttributes());
+    }
+  }
+
+  @Test
+  void retryOfASecondCancellationDoesNotReachALaterRun() {
+    startReplicated(AWAIT_RELEASE);
+    cancelWorkflow(east);
+    var method = WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod();
+    var request = scenario.getRequests().createCancel(WORKFLOW_ID);
+    east.getClient().call(method, request);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+
+    east.getClient().call(method, request);
+
+    assertThat(east.getClient().getHistory(WORKFLOW_ID, ""))
+        .noneMatch(event -> event.hasWorkflowExecutionCancelRequestedEventAttributes());
+  }
+
   private void assertSignalsAreLate(List<String> requestIds) {
     finishScenario();
     for (SimulatedSite site : scenario.getSites()) {

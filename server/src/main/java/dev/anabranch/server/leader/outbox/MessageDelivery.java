@@ -255,6 +255,7 @@ final class MessageDelivery {
   private MessageReply completeStop(
       WorkflowTransaction update, MessageReply reply, boolean hadOpenRun, boolean canTailWin) {
     Decision decision = update.getDecision();
+    String inputId = InputIds.forMessage(message.getId());
     boolean requiresMarker;
     if (hadOpenRun) {
       requiresMarker = decision.hasRecords();
@@ -266,10 +267,15 @@ final class MessageDelivery {
       requiresMarker = decision.hasRecords() && isCancellationOfRun() && isReconciling(update);
     } else {
       requiresMarker =
-          isReconciling(update) && !update.hasInput(InputIds.forMessage(message.getId()));
+          isReconciling(update)
+              && !update.hasInput(inputId)
+              && !MessageReceiver.hasStopMarker(message, update::findInput);
     }
     if (!requiresMarker || decision.getContext().formatVersion() < FormatVersions.VERSION_4) {
       return reply;
+    }
+    if (!decision.hasRecords()) {
+      StopMarkers.recordStopWithReceipt(decision, inputId);
     }
     recordStop(decision);
     return MessageReply.getDefaultInstance();

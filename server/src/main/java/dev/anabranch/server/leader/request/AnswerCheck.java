@@ -35,7 +35,10 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
   record Answer<R>(Outcome<R> outcome, TransitionId awaitedId) {}
 
   /** Returns the IDs that {@link #checkOutcome} looks up. */
-  static List<String> listInputIds(RequestPolicy policy) {
+  static List<String> listInputIds(RequestPolicy policy, String stopInputId) {
+    if (!stopInputId.isEmpty()) {
+      return List.of(InputIds.forStopMarker(stopInputId));
+    }
     String inputId = InputIds.forSignal(policy.signalRequestId());
     return policy.signalRequestId().isEmpty()
         ? List.of()
@@ -54,9 +57,13 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
    * Throws {@code UNAVAILABLE} if {@code outcome} cannot be made final.
    *
    * @param stopResponse null if the request needs no further stop marker
+   * @param stopInputId empty unless the request is a stop with an ID
    */
   <R> Answer<R> checkOutcome(
-      Outcome<R> outcome, Observation observation, @Nullable Supplier<R> stopResponse) {
+      Outcome<R> outcome,
+      Observation observation,
+      @Nullable Supplier<R> stopResponse,
+      String stopInputId) {
     Decision decision = update.getDecision();
     Code code = outcome.getCode();
     boolean hasSameTip = decision.getParentState().getTipId().equals(observation.tipId());
@@ -79,7 +86,13 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
     Outcome<R> finalOutcome = outcome;
     if (needsStopMarker && !decision.hasOpenRun()) {
       decision.setControlOperation(true);
-      StopMarkers.recordStop(decision);
+      if (code != Code.OK
+          && !stopInputId.isEmpty()
+          && !update.hasInput(InputIds.forStopMarker(stopInputId))) {
+        StopMarkers.recordStopWithReceipt(decision, stopInputId);
+      } else {
+        StopMarkers.recordStop(decision);
+      }
       if (code != Code.OK) {
         finalOutcome = new Outcome.Response<>(Objects.requireNonNull(stopResponse).get());
       }

@@ -49,6 +49,7 @@ public final class WorkflowRequest {
   private @Nullable String admittedOriginRunId;
 
   private boolean hasStopMarker;
+  private String stopInputId = "";
 
   public WorkflowRequest(
       Partition partition, WorkflowKey key, RequestPolicy policy, ConfirmationWaiter waiter) {
@@ -114,6 +115,11 @@ public final class WorkflowRequest {
   /** Declares that the outcome derives from a state that the handler read after its decisions. */
   public void setObservedTip(TransitionId tipId) {
     observation = Objects.requireNonNull(observation).withTipId(tipId);
+  }
+
+  /** Declares the ID by which a retry of this stop is recognized, if it finds no run. */
+  public void setStopInputId(String inputId) {
+    stopInputId = inputId;
   }
 
   /** Returns the tip on which a decision failed, if a stranded tail could still follow it then. */
@@ -196,13 +202,14 @@ public final class WorkflowRequest {
             outcome ->
                 partition.updateWorkflow(
                     key,
-                    AnswerCheck.listInputIds(policy),
+                    AnswerCheck.listInputIds(policy, stopInputId),
                     update ->
                         new AnswerCheck(partition, policy, update)
                             .checkOutcome(
                                 outcome,
                                 Objects.requireNonNull(observation),
-                                hasStopMarker ? null : stopResponse)))
+                                hasStopMarker ? null : stopResponse,
+                                stopInputId)))
         .thenCompose(
             answer ->
                 waiter

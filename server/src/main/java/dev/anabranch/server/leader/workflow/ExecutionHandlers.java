@@ -179,21 +179,22 @@ final class ExecutionHandlers {
         clientRequest.getRequestId().isEmpty()
             ? clientRequest.toBuilder().setRequestId(call.getCallId()).build()
             : clientRequest;
-    String inputId = InputIds.forCancel(request.getRequestId());
     String runId = request.getWorkflowExecution().getRunId();
+    call.setStopInputId(InputIds.forCancel(request.getRequestId()));
     return call.updateWorkflow(
-            List.of(inputId),
+            CancelHandler.listInputIds(request.getRequestId()),
             update -> {
+              boolean isDuplicate =
+                  CancelHandler.isDuplicate(update::findInput, request.getRequestId());
 
               // A refusal is recorded, so the decision must not throw for a run that may exist.
               boolean namesOtherRun =
                   !runId.isEmpty()
                       && request.getFirstExecutionRunId().isEmpty()
                       && !runId.equals(update.getDecision().getRun().getRunId())
-                      && !update.hasInput(inputId);
+                      && !isDuplicate;
               if (!namesOtherRun) {
-                CancelHandler.requestCancel(
-                    update.getDecision(), request, update.hasInput(inputId));
+                CancelHandler.requestCancel(update.getDecision(), request, isDuplicate);
               }
               return namesOtherRun;
             })
@@ -216,20 +217,20 @@ final class ExecutionHandlers {
    */
   private static CompletableFuture<Boolean> cancelEarlierRun(
       LeaderCall call, RequestCancelWorkflowExecutionRequest request) {
-    String inputId = InputIds.forCancel(request.getRequestId());
     return call.getPartition()
         .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
         .thenCompose(
             run ->
                 call.updateWorkflow(
-                    List.of(inputId),
+                    CancelHandler.listInputIds(request.getRequestId()),
                     update -> {
+                      boolean isDuplicate =
+                          CancelHandler.isDuplicate(update::findInput, request.getRequestId());
                       if (CancelHandler.isLostRunOfCurrentChain(update.getDecision(), run)) {
                         CancelHandler.requestCancel(
-                            update.getDecision(), omitRunId(request), update.hasInput(inputId));
-                      } else if (Runs.isOpen(run) || update.hasInput(inputId)) {
-                        CancelHandler.requestCancel(
-                            update.getDecision(), request, update.hasInput(inputId));
+                            update.getDecision(), omitRunId(request), isDuplicate);
+                      } else if (Runs.isOpen(run) || isDuplicate) {
+                        CancelHandler.requestCancel(update.getDecision(), request, isDuplicate);
                       } else if (CancelHandler.isLostRun(run) && update.mayHavePendingInputs()) {
                         throw new ApiException(
                             Code.UNAVAILABLE,

@@ -199,6 +199,11 @@ public final class LeaderCall {
     request.setObservedTip(tipId);
   }
 
+  /** See {@link WorkflowRequest#setStopInputId}. */
+  void setStopInputId(String inputId) {
+    request.setStopInputId(inputId);
+  }
+
   /** See {@link WorkflowRequest#findUnreconciledTipId}. */
   @Nullable TransitionId findUnreconciledTipId() {
     return request.findUnreconciledTipId();

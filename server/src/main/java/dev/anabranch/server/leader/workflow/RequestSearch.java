@@ -2,6 +2,7 @@ package dev.anabranch.server.leader.workflow;
 
 import com.google.protobuf.Message;
 import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.update.Updates;
@@ -49,7 +50,7 @@ final class RequestSearch {
       case SignalWithStartWorkflowExecutionRequest signal ->
           hasInput(InputIds.forSignal(signal.getRequestId()));
       case RequestCancelWorkflowExecutionRequest cancel when !cancel.getRequestId().isEmpty() ->
-          hasInput(InputIds.forCancel(cancel.getRequestId()));
+          CancelHandler.listInputIds(cancel.getRequestId()).stream().anyMatch(this::hasInput);
       case TerminateWorkflowExecutionRequest termination ->
           hasRun(run -> hasTermination(run, termination));
       case StartWorkflowExecutionRequest start -> hasStart(start.getRequestId());
