@@ -256,11 +256,11 @@ public final class Benchmark {
     }
     if (options.maxP99() != null && rates.getLast() > 0) {
       RateSearch search = new RateSearch(options.maxP99());
-      for (search.addPhase(phases.getLast());
-          !search.isFinished();
-          search.addPhase(phases.getLast())) {
+      phases.stream().filter(phase -> phase.offeredStepsPerSecond() > 0).forEach(search::addPhase);
+      while (!search.isFinished()) {
         waitUntilIdle();
         phases.addAll(measureLoad(workload, search.getNextRate(), SEARCH_WARM_UP));
+        search.addPhase(phases.getLast());
       }
     }
     if (options.saturates()) {
