@@ -54,3 +54,22 @@ Data of 0.3.0 with 60 workflows of 900 events was packed under load on three rea
 - The head is still a row, so a wake-up without the disk cache reads the head, the extent, the block's row and the block. The disk cache therefore stays.
 - Extents still hold the unpacked rows. A deletion of a whole extent without a read would remove most of the store writer's extra cost.
 - Old workflows that take no further steps are not converted. Snapshots between sites still send transitions, not frames.
+
+## Packing against none on the main workload
+
+d5a50784 with the threshold as a system property, on an otherwise idle 32-vCPU AMD EPYC guest, in the order of the rows:
+
+```sh
+anabranch bench --cores 6 --dir sites --workload cold --size 8000 --driver protocol --pollers 256 --rate 0,3000 --concurrency 512 \
+    --duration 12s --warm-up 15s --set resources.store-memory=192MiB --set resources.workflow-cache-size=8MiB
+```
+
+| Packing | Closed loop, steps/s | Active µs | Store's writer; background reads, µs | Standby µs | Disk reads per step | Steps/s per core at a p99 of 50 ms | Wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| At 32 KiB | 3,462 | 1,522 | 218; 180 | 778 | 1.46 | 369 | 234 |
+| None | 5,297 | 938 | 84; 94 | 411 | 1.03 | 500 | 144 |
+| At 32 KiB | 4,975 | 1,048 | 147; 127 | 516 | 1.55 | 430 | 78 |
+| None | 6,076 | 832 | 79; 87 | 376 | 1.01 | 452 | 28 |
+
+The threshold of 32 KiB had been chosen on the guess that few workflows of 150 events reach it, and was never run on this workload. The busy fifth of the signals does reach it.
+Packing then reads and deletes rows that have just been written. The default no longer packs.
