@@ -81,7 +81,7 @@ final class Replica {
             group,
             recovered.applied());
     pageRepair = new PageRepair(host, this, rows);
-    scrubber = new PageScrubber(this, rows.getPages(), host.runtime().getRandom());
+    scrubber = new PageScrubber(this, log, rows.getPages(), host.runtime());
     recovered.reconcileDisk(log, rows);
     lineage = group.equals(GroupId.GLOBAL_METADATA) ? new GlobalLineage(host, log) : null;
     truncator = new LogTruncator(log);

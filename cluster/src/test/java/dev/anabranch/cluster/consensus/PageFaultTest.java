@@ -23,6 +23,7 @@ final class PageFaultTest {
   private static final GroupId GROUP = GroupId.forPartition(0);
   private static final String PAGE_FILE = "pages/" + GROUP.getNumber();
   private static final String REPAIRED_PAGES = "anabranch.pages.repaired";
+  private static final String SCRUBBED_PAGES = "anabranch.pages.scrubbed";
   private static final String WRITTEN_PAGES = "anabranch.pages.written";
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
 
@@ -66,6 +67,22 @@ final class PageFaultTest {
 
     assertThat(cluster.getCounter(follower, REPAIRED_PAGES)).isPositive();
     ledger.setWriting(true);
+    cluster.verifyConvergence();
+  }
+
+  /** A power cut can tear the pages of entries that the rows lack. Those are not corrupt. */
+  @Test
+  void scrubberWaitsUntilTheRecoveredLogIsApplied() {
+    NodeId follower = NODES.getLast();
+    NODES.forEach(node -> cluster.getMachine(node).killProcess());
+
+    cluster.startNode(follower);
+    cluster.getScheduler().runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getCounter(follower, SCRUBBED_PAGES)).isZero();
+
+    NODES.subList(0, 2).forEach(cluster::startNode);
+    cluster.getScheduler().runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getCounter(follower, SCRUBBED_PAGES)).isPositive();
     cluster.verifyConvergence();
   }
 
