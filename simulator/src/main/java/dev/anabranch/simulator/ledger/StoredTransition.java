@@ -212,6 +212,9 @@ public final class StoredTransition {
     if (record.hasRunStarted()) {
       text += " " + record.getRunStarted().getRunId();
     }
+    if (record.hasRunDeleted()) {
+      text += " " + record.getRunDeleted().getRunId();
+    }
     if (record.hasInput()) {
       text +=
           (record.getInput().hasOriginId() ? " re-injected " : " ")
