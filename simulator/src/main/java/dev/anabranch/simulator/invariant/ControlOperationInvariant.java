@@ -33,8 +33,12 @@ import org.jspecify.annotations.Nullable;
  * confirmation quorum, every site must instead list an operation that rolls back as dropped.
  */
 final class ControlOperationInvariant implements Invariant {
+  /** A version of 14 digits follows the wall clock, and skips those that lost disks can hold. */
+  private static final long MIN_SKIPPING_VERSION = 10_000_000_000_000L;
+
   private final WriteLog writes;
   private final boolean hasQuorum;
+  private boolean hasRevertedSite;
 
   ControlOperationInvariant(WriteLog writes, boolean hasQuorum) {
     this.writes = writes;
@@ -45,12 +49,25 @@ final class ControlOperationInvariant implements Invariant {
     return new ControlOperationInvariant(writes, /* hasQuorum= */ false);
   }
 
+  /**
+   * The global group can then assume a restore, and list an operation that was never acknowledged.
+   * Every acknowledged one must still stand.
+   */
+  void observeRevertedSite() {
+    hasRevertedSite = true;
+  }
+
   @Override
   public void observeTransition(StoredTransition transition) {
     for (TransitionRecord record : transition.getRecords()) {
       InputReceipt input = record.getInput();
+      boolean followsAssumedRestore =
+          hasRevertedSite
+              && input.getOriginId().getFailoverVersion() < MIN_SKIPPING_VERSION
+              && transition.getId().getFailoverVersion() >= MIN_SKIPPING_VERSION;
       verify(
           !hasQuorum
+              || followsAssumedRestore
               || !input.hasOriginId()
               || input.getDisposition() != InputDisposition.INPUT_DISPOSITION_REFUSED
               || InputIds.isBetweenWorkflows(input.getInputId()),

@@ -2,6 +2,7 @@ package dev.anabranch.simulator.invariant;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.VerifyException;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
@@ -187,6 +188,8 @@ public final class InvariantMonitor implements WorkerListener {
       ledger
           .getTrees()
           .forEach(tree -> tree.recordRevert(site, copyNanos, scheduler.getNowNanos()));
+      Iterables.filter(invariants, ControlOperationInvariant.class)
+          .forEach(ControlOperationInvariant::observeRevertedSite);
       leaderRestoration.run();
       logRestoration.run();
     };
