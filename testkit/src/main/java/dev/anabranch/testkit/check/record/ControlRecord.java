@@ -67,6 +67,7 @@ public record ControlRecord(
    * @param call the site of the last attempt, and the time of all attempts
    * @param result a run ID, the result of an update, or the reason of a refusal
    * @param failedSites the sites at which an attempt had an unknown outcome
+   * @param firstFailure the error of the first such attempt, or empty
    */
   public record Operation(
       Kind kind,
@@ -75,7 +76,8 @@ public record ControlRecord(
       Call call,
       Answer answer,
       String result,
-      Set<String> failedSites) {
+      Set<String> failedSites,
+      String firstFailure) {
     /** Returns whether a refusal can be the answer to the repeat of a request that took effect. */
     public boolean isUnrecognizableRetry() {
       return switch (kind) {

@@ -49,6 +49,7 @@ final class ControlClient {
     String site = activeSite;
     Answer answer = Answer.NONE;
     String result = "";
+    String firstFailure = "";
     while (answer == Answer.NONE && canRetry()) {
       try {
         result = attempt.apply(connections.pickClient(site));
@@ -57,6 +58,7 @@ final class ControlClient {
       } catch (StatusRuntimeException failure) {
         result = String.valueOf(failure.getMessage());
         if (SiteConnections.isTransient(failure)) {
+          firstFailure = failedSites.isEmpty() ? result : firstFailure;
           failedSites.add(site);
           LockSupport.parkNanos(RETRY_DELAY.toNanos());
           site = getNextSite(site);
@@ -69,7 +71,8 @@ final class ControlClient {
       }
     }
     Call call = new Call(site, startMillis, System.currentTimeMillis());
-    Operation operation = new Operation(kind, targetId, id, call, answer, result, failedSites);
+    Operation operation =
+        new Operation(kind, targetId, id, call, answer, result, failedSites, firstFailure);
     operations.add(operation);
     return operation;
   }

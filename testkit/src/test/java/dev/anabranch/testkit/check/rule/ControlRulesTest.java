@@ -72,7 +72,7 @@ final class ControlRulesTest {
     String scheduleId = WORKFLOW_ID + FinalRun.SCHEDULED_ID_MARKER;
     Call call = RecordBuilder.createCall("east", 1_500);
     operations.add(
-        new Operation(kind, scheduleId, OPERATION_ID, call, Answer.ACKNOWLEDGED, "", Set.of()));
+        new Operation(kind, scheduleId, OPERATION_ID, call, Answer.ACKNOWLEDGED, "", Set.of(), ""));
     List<HistoryEvent> events =
         List.of(createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED, 0).build());
     runs.add(new FinalRun(scheduleId + "-1970-01-01T00:00:01Z", RUN_ID, events));
@@ -146,7 +146,8 @@ final class ControlRulesTest {
             retriedCall,
             Answer.ACKNOWLEDGED,
             "",
-            Set.of("west")));
+            Set.of("west"),
+            "UNAVAILABLE"));
 
     assertThat(findViolations(Promise.CONTROL_AVAILABILITY)).hasSize(2);
   }
@@ -154,7 +155,8 @@ final class ControlRulesTest {
   private void addOperation(
       Kind kind, String site, long startMillis, Answer answer, String result) {
     Call call = RecordBuilder.createCall(site, startMillis);
-    operations.add(new Operation(kind, WORKFLOW_ID, OPERATION_ID, call, answer, result, Set.of()));
+    operations.add(
+        new Operation(kind, WORKFLOW_ID, OPERATION_ID, call, answer, result, Set.of(), ""));
   }
 
   private void addExecution(String input, long startedMillis) {
