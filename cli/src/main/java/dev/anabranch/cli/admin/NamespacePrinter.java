@@ -11,6 +11,7 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
 import dev.anabranch.protocol.admin.LagWindow;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
+import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.FailoverKind;
@@ -25,6 +26,8 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Prints the results of the {@code namespace} commands as text. */
 final class NamespacePrinter {
@@ -127,7 +130,7 @@ final class NamespacePrinter {
     printRecord(namespace, output);
     printField(output, "Drained sites", String.join(", ", response.getDrainedSitesList()));
     output.println();
-    printField(output, "Reported by", response.getSite() + ", " + formatEnum(response.getRole()));
+    printField(output, "Reported by", describeSite(response));
     printField(
         output,
         "Format version",
@@ -138,6 +141,7 @@ final class NamespacePrinter {
     if (namespace.getDetachment().getComplete()) {
       printField(output, "Detached site", namespace.getDetachment().getSite());
     }
+    printField(output, "Stranded tail", describeAwaitedTails(response));
     if (response.hasReconciliation()) {
       printReconciliation(response.getReconciliation(), output);
     } else {
@@ -163,6 +167,28 @@ final class NamespacePrinter {
     if (response.getPartitionsCount() > 0) {
       printPartitions(response.getPartitionsList(), output);
     }
+  }
+
+  private static String describeSite(DescribeNamespaceResponse response) {
+    String site = response.getSite() + ", " + formatEnum(response.getRole());
+    return response.getRole() == SiteRole.SITE_ROLE_UNCONFIRMED
+        ? site + " (another site can be active; ask the others)"
+        : site;
+  }
+
+  private static String describeAwaitedTails(DescribeNamespaceResponse response) {
+    Set<Long> targetVersions =
+        response.getWindowsList().stream()
+            .filter(window -> window.getAwaited() && !window.getLost())
+            .map(LagWindow::getTargetVersion)
+            .collect(Collectors.toSet());
+    String sites =
+        response.getNamespace().getFailoversList().stream()
+            .filter(failover -> targetVersions.contains(failover.getTargetVersion()))
+            .map(FailoverRecord::getSourceSite)
+            .distinct()
+            .collect(Collectors.joining(", "));
+    return sites.isEmpty() ? "" : "awaited from " + sites;
   }
 
   private static String describeLease(DescribeNamespaceResponse response) {
@@ -195,6 +221,9 @@ final class NamespacePrinter {
     String summary =
         "%d of %d writable"
             .formatted(response.getWritablePartitionCount(), response.getPartitionCount());
+    if (response.getRole() == SiteRole.SITE_ROLE_STANDBY) {
+      summary += " (normal at a standby)";
+    }
     if (response.getRecoveringPartitionCount() > 0) {
       summary +=
           "; %d catching up from other sites".formatted(response.getRecoveringPartitionCount());
@@ -292,7 +321,7 @@ final class NamespacePrinter {
     if (!lag.getReachable()) {
       return "unreachable";
     }
-    return lag.getReceivingSnapshot() ? "seeding" : "connected";
+    return lag.getReceivingSnapshot() ? "receiving a snapshot" : "connected";
   }
 
   /** Prints one aligned line, unless {@code value} is empty. */

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.Timestamps;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -76,14 +78,20 @@ public final class RollbackCommand {
       footer = {
         "",
         "Examples:",
-        "  anabranch rollback list --workflow-id shipment-17",
+        "  anabranch rollback list --since 2h",
+"  anabranch rollback list --workflow-id shipment-17",
         "  anabranch rollback list --follow --json"
       })
   static final class ListCommand implements Runnable {
     private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
 
+    private final long startMillis = System.currentTimeMillis();
+
     @Option(names = "--workflow-id", paramLabel = "ID", description = "Only this workflow.")
     private String workflowId = "";
+
+    @Option(names = "--since", paramLabel = "DURATION", description = "Only rollbacks that the site recorded within this time.")
+    private @Nullable Duration maxAge;
 
     @Option(
         names = "--follow",
@@ -164,10 +172,15 @@ public final class RollbackCommand {
       ListRollbacksResponse page;
       do {
         page = stub.withDeadlineAfter(CALL_TIMEOUT).listRollbacks(request.build());
-        records.addAll(page.getRollbacksList());
+        page.getRollbacksList().stream().filter(this::isWithinMaxAge).forEach(records::add);
         request.setCursor(page.getCursor());
       } while (page.getHasMore() && !follow);
       return page.toBuilder().clearRollbacks().addAllRollbacks(records).build();
+    }
+
+    private boolean isWithinMaxAge(RollbackRecord rollback) {
+      return maxAge == null
+          || Timestamps.toMillis(rollback.getRecordTime()) >= startMillis - maxAge.toMillis();
     }
   }
 

@@ -60,7 +60,9 @@ public record BackupComparison(String directorySource, List<Row> rows) {
     }
     SiteBackup directorySource =
         Collections.max(
-            backups, Comparator.comparingLong(backup -> backup.contents().getRevision()));
+            backups,
+            Comparator.comparingLong((SiteBackup backup) -> backup.contents().getRevision())
+                .thenComparing(backup -> manifests.get(backups.indexOf(backup)).getCreateTime(), Timestamps.comparator()));
     List<Row> rows = new ArrayList<>();
     for (NamespaceRecord namespace :
         DirectorySnapshot.EMPTY.applyDelta(directorySource.contents()).listLiveNamespaces()) {

@@ -137,6 +137,8 @@ class AdminCommandsIT {
       assertThat(runAt("west", "rollback", "list", "-n", "freight").requireOutput())
           .contains("INCOMPLETE: this site still awaits what east wrote")
           .doesNotContain("No rollbacks.");
+      assertThat(runAt("west", "namespace", "describe", "freight").requireOutput())
+          .containsPattern("Stranded tail +awaited from east");
       CommandResult csv = runAt("west", "rollback", "steps", "-n", "freight", "--csv");
       assertThat(csv.requireOutput()).startsWith("workflow_id,").hasLineCount(1);
       assertThat(csv.errorOutput()).startsWith("INCOMPLETE");
@@ -152,6 +154,10 @@ class AdminCommandsIT {
             runAt("west", "rollback", "list", "--cursor", allRollbacks.get("cursor").asText())
                 .requireOutput())
         .contains("No rollbacks");
+    assertThat(runAt("west", "rollback", "list", "--since", "1h").requireOutput())
+        .contains("freight  closed");
+    assertThat(runAt("west", "rollback", "list", "--since", "1ms").requireOutput())
+        .doesNotContain("freight  closed");
     awaitOutput(
         ": reinjected", "west", "rollback", "list", "-n", "freight", "--workflow-id", "open");
     assertThat(runAt("west", "workflow", "branches", "open", "-n", "freight").requireOutput())

@@ -108,13 +108,16 @@ final class ElectionWaits {
         .toList();
   }
 
-  private static String formatAdvice(GroupWait wait) {
+  private String formatAdvice(GroupWait wait) {
     if (wait.getSilentVotersCount() == 0) {
       return "The disks of %s are empty. To resume from the data that is left, restart them once with --accept-data-loss."
           .formatted(formatNodes(wait.getEmptyVotersList()));
     }
-    return "Waiting for %s, which can have the only copy of a write. Start it, or restore the connection to it. Only if it is lost for good, start a node with its name, an empty data directory and --accept-data-loss."
-        .formatted(formatNodes(wait.getSilentVotersList()));
+    String localSite = topology.getLocalNode().site();
+    boolean awaitsOtherSite =
+        wait.getSilentVotersList().stream().anyMatch(node -> !node.getSite().equals(localSite));
+    return "Waiting for %s, which can have the only copy of a write. Start it, or restore the connection to it. Only if it is lost for good, start a node with its name, an empty data directory and --accept-data-loss.%s"
+        .formatted(formatNodes(wait.getSilentVotersList()), awaitsOtherSite ? " If whole sites are down, see docs/failover.md instead." : "");
   }
 
   private static String formatGroups(Set<String> groups) {

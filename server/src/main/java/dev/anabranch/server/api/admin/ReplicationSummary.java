@@ -16,14 +16,12 @@ import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.FailoverVersions;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -63,14 +61,12 @@ record ReplicationSummary(
 
   /** Returns why the reports of the serving site, which has {@code role}, can be incomplete. */
   List<ReportGap> listGaps(SiteRole role, long nowMillis) {
-    Set<Long> awaitedVersions = new HashSet<>();
-    partitions.forEach(partition -> awaitedVersions.addAll(partition.getAwaitedVersionsList()));
     List<ReportGap> gaps = new ArrayList<>();
     List<FailoverRecord> failovers = listCompletedFailovers();
     List<LagWindow> windows = listWindows();
     for (int index = 0; index < windows.size(); index++) {
       LagWindow window = windows.get(index);
-      if (window.getLost() || awaitedVersions.contains(window.getSourceVersion())) {
+      if (window.getLost() || window.getAwaited()) {
         gaps.add(createGap(failovers.get(index).getSourceSite(), window));
       }
     }
@@ -157,6 +153,7 @@ record ReplicationSummary(
             .setFirstVersion(failover.getSourceVersion())
             .setTargetVersion(failover.getTargetVersion())
             .setOpenPartitionCount(partitionCount - parts.size())
+            .setAwaited(isAwaited(failover))
             .setLost(failover.getSourceLost() && !isComplete(failover));
     if (parts.isEmpty()) {
       return window.build();
@@ -170,6 +167,11 @@ record ReplicationSummary(
       }
     }
     return window.build();
+  }
+
+  private boolean isAwaited(FailoverRecord failover) {
+    return partitions.stream()
+        .anyMatch(partition -> partition.getAwaitedVersionsList().contains(failover.getSourceVersion()));
   }
 
   private boolean isComplete(FailoverRecord failover) {
