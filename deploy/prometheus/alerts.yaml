@@ -77,7 +77,7 @@ groups:
         expr: sum by (site, namespace) (increase(anabranch_reconciliation_switches_total[10m])) > 0
         labels: {severity: info}
         annotations:
-          runbook: docs/reconciliation.md#rollback-records
+          runbook: docs/reconciliation.md#read-a-rollback-record
           summary: "Histories of namespace {{ $labels.namespace }} at {{ $labels.site }} have switched branches"
           description: "Run `anabranch rollback steps` to see the steps that can have run twice."
       - alert: AnabranchInputsPending
@@ -85,28 +85,28 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          runbook: docs/reconciliation.md#inputs
+          runbook: docs/reconciliation.md#signals
           summary: "{{ $value }} inputs at {{ $labels.site }} await re-injection"
           description: "The active site re-injects them once it has the losing branches. Check replication."
       - alert: AnabranchLateSignals
         expr: sum by (site, namespace) (increase(anabranch_reconciliation_signals_late_total[30m])) > 0
         labels: {severity: warning}
         annotations:
-          runbook: docs/reconciliation.md#inputs
+          runbook: docs/reconciliation.md#deliver-a-late-signal
           summary: "Re-injected signals of namespace {{ $labels.namespace }} at {{ $labels.site }} found no open run"
           description: "Run `anabranch rollback late-signals`, and deliver those that matter."
       - alert: AnabranchRunsReopened
         expr: sum by (site, namespace) (increase(anabranch_reconciliation_runs_reopened_total[30m])) > 0
         labels: {severity: warning}
         annotations:
-          runbook: docs/reconciliation.md#inputs
+          runbook: docs/reconciliation.md#reopened-runs
           summary: "Re-injected signals of namespace {{ $labels.namespace }} at {{ $labels.site }} have reopened closed runs"
           description: "Run `anabranch rollback list`. Clients can have read results that the new runs replace."
       - alert: AnabranchInputsDropped
         expr: sum by (site, namespace) (increase(anabranch_reconciliation_inputs_dropped_total[30m])) > 0
         labels: {severity: warning}
         annotations:
-          runbook: docs/control-operations.md#without-a-second-site
+          runbook: docs/reconciliation.md#dropped-operations
           summary: "Acknowledged control operations of namespace {{ $labels.namespace }} have rolled back at {{ $labels.site }}"
           description: "Run `anabranch rollback dropped-inputs`, and tell their senders."
       - alert: AnabranchStepsStalled

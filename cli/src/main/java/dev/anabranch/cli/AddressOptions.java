@@ -81,7 +81,8 @@ public final class AddressOptions {
     }
     return Status.UNAVAILABLE
         .withDescription(
-            address + " closed the connection. If its nodes are down, pass another site's --address. If it uses TLS, pass --tls or --tls-ca-file")
+            address
+                + " closed the connection. If its nodes are down, pass another site's --address. If it uses TLS, pass --tls or --tls-ca-file")
         .asRuntimeException();
   }
 

@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.Timestamps;
-import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
@@ -79,7 +78,7 @@ public final class RollbackCommand {
         "",
         "Examples:",
         "  anabranch rollback list --since 2h",
-"  anabranch rollback list --workflow-id shipment-17",
+        "  anabranch rollback list --workflow-id shipment-17",
         "  anabranch rollback list --follow --json"
       })
   static final class ListCommand implements Runnable {
@@ -90,7 +89,10 @@ public final class RollbackCommand {
     @Option(names = "--workflow-id", paramLabel = "ID", description = "Only this workflow.")
     private String workflowId = "";
 
-    @Option(names = "--since", paramLabel = "DURATION", description = "Only rollbacks that the site recorded within this time.")
+    @Option(
+        names = "--since",
+        paramLabel = "DURATION",
+        description = "Only rollbacks that the site recorded within this time.")
     private @Nullable Duration maxAge;
 
     @Option(

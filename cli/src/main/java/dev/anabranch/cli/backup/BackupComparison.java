@@ -62,7 +62,9 @@ public record BackupComparison(String directorySource, List<Row> rows) {
         Collections.max(
             backups,
             Comparator.comparingLong((SiteBackup backup) -> backup.contents().getRevision())
-                .thenComparing(backup -> manifests.get(backups.indexOf(backup)).getCreateTime(), Timestamps.comparator()));
+                .thenComparing(
+                    backup -> manifests.get(backups.indexOf(backup)).getCreateTime(),
+                    Timestamps.comparator()));
     List<Row> rows = new ArrayList<>();
     for (NamespaceRecord namespace :
         DirectorySnapshot.EMPTY.applyDelta(directorySource.contents()).listLiveNamespaces()) {

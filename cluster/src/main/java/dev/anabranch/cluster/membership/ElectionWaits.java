@@ -117,7 +117,9 @@ final class ElectionWaits {
     boolean awaitsOtherSite =
         wait.getSilentVotersList().stream().anyMatch(node -> !node.getSite().equals(localSite));
     return "Waiting for %s, which can have the only copy of a write. Start it, or restore the connection to it. Only if it is lost for good, start a node with its name, an empty data directory and --accept-data-loss.%s"
-        .formatted(formatNodes(wait.getSilentVotersList()), awaitsOtherSite ? " If whole sites are down, see docs/failover.md instead." : "");
+        .formatted(
+            formatNodes(wait.getSilentVotersList()),
+            awaitsOtherSite ? " If whole sites are down, see docs/failover.md instead." : "");
   }
 
   private static String formatGroups(Set<String> groups) {

@@ -171,7 +171,8 @@ record ReplicationSummary(
 
   private boolean isAwaited(FailoverRecord failover) {
     return partitions.stream()
-        .anyMatch(partition -> partition.getAwaitedVersionsList().contains(failover.getSourceVersion()));
+        .anyMatch(
+            partition -> partition.getAwaitedVersionsList().contains(failover.getSourceVersion()));
   }
 
   private boolean isComplete(FailoverRecord failover) {

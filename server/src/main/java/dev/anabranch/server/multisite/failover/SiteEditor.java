@@ -190,7 +190,9 @@ final class SiteEditor {
     if (!monitor.hasLapsed(site, Duration.ZERO)) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
-          "Site " + site + " is not known to be down. Stop all its nodes, wait until its lease has expired, and repeat the command.");
+          "Site "
+              + site
+              + " is not known to be down. Stop all its nodes, wait until its lease has expired, and repeat the command.");
     }
     change.putSite(record.toBuilder().setRetired(true).build());
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
