@@ -144,7 +144,9 @@ final class ControlOperationInvariant implements Invariant {
     String runId = write.runId();
     return switch (write.kind()) {
       case SIGNAL, ACTIVITY_OPTIONS, JOB_CHANGE -> isEffect;
-      case START, RESET -> tip -> startsRun(tip, getNewRunId(call), write);
+      case START, RESET ->
+          tip ->
+              startsRun(tip, getNewRunId(call), write) || reopensRun(tip, getNewRunId(call), write);
       case UPDATE -> findUpdateCondition(WriteLog.getUpdateResponse(call), isEffect);
       case TERMINATION -> wasTip.and(tip -> !isOpen(tip, runId));
       case CANCELLATION -> wasTip.and(tip -> !isOpen(tip, runId) || isCancelRequested(tip));
@@ -188,6 +190,19 @@ final class ControlOperationInvariant implements Invariant {
             .filter(Predicate.not(transition.getDeletedRunIds()::contains))
             .findFirst();
     return firstRunId.filter(runId::equals).isPresent();
+  }
+
+  /** A run that a re-injected signal reopens takes the request ID of the run that it replaces. */
+  private static boolean reopensRun(StoredTransition transition, String runId, ClientWrite write) {
+    List<TransitionRecord> records = transition.getRecords();
+    return records.stream().anyMatch(record -> record.getInput().hasOriginId())
+        && records.stream()
+            .map(TransitionRecord::getRunStarted)
+            .anyMatch(
+                run ->
+                    run.getRunId().equals(runId)
+                        && run.getRequestId().equals(write.id())
+                        && run.getBaseRunId().equals(transition.getTransition().getRunId()));
   }
 
   private static String getNewRunId(CallRecord call) {
