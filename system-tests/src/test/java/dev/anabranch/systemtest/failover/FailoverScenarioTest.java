@@ -92,7 +92,7 @@ final class FailoverScenarioTest {
   }
 
   @Test
-  void gracefulFailoverThatCannotDrainAbortsAndLiftsTheFences() {
+  void gracefulFailoverThatCannotDrainAbortsAndEndsTheWritePause() {
     FailoverFixture fixture = new FailoverFixture(SMALL);
     var failover = startStalledDrain(fixture);
 
@@ -108,7 +108,7 @@ final class FailoverScenarioTest {
   }
 
   @Test
-  void gracefulFailoverThatIsForcedHalfWayCompletesAndLeavesNoFence() {
+  void gracefulFailoverThatIsForcedHalfWayCompletesAndLeavesNoWritePause() {
     FailoverFixture fixture = new FailoverFixture(SMALL);
     Futures.logUnexpectedFailure(startStalledDrain(fixture));
 

@@ -51,8 +51,8 @@ record PartitionRelay(FailoverContext context) {
               call.getPartitionIndex(),
               call.getGetStatus().getNamespaceId(),
               timeout);
-      case FENCE ->
-          control.fenceAndDrain(call.getSite(), call.getPartitionIndex(), call.getFence(), timeout);
+      case WRITE_PAUSE ->
+          control.pauseAndDrain(call.getSite(), call.getPartitionIndex(), call.getWritePause(), timeout);
       case REQUEST_NOT_SET ->
           throw Errors.createInvalidArgument("The relayed call has no request.");
     };

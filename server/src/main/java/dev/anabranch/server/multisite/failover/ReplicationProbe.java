@@ -8,8 +8,8 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.replication.Fence;
-import dev.anabranch.protocol.replication.FenceRequest;
+import dev.anabranch.protocol.replication.WritePause;
+import dev.anabranch.protocol.replication.WritePauseRequest;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.protocol.replication.RelayedPartitionCall;
@@ -88,15 +88,15 @@ final class ReplicationProbe {
             control.applyBarrier(site, partitionIndex, barrier, remainingTime));
   }
 
-  /** Completes when every partition of the source site is fenced and the target has its log. */
+  /** Completes when every partition of the source site has paused its writes and the target has its log. */
   CompletableFuture<?> drainPartitions(
       String namespaceId, FailoverRecord attempt, Duration timeout) {
-    FenceRequest request =
-        FenceRequest.newBuilder()
+    WritePauseRequest request =
+        WritePauseRequest.newBuilder()
             .setNamespaceId(namespaceId)
             .setTargetSite(attempt.getTargetSite())
-            .setFence(
-                Fence.newBuilder()
+            .setWritePause(
+                WritePause.newBuilder()
                     .setFailoverVersion(attempt.getSourceVersion())
                     .setAttemptId(attempt.getAttemptId()))
             .build();
@@ -105,7 +105,7 @@ final class ReplicationProbe {
         (partitionIndex, remainingTime) ->
             relay.callPartition(
                 createCall(attempt.getSourceSite(), partitionIndex, remainingTime)
-                    .setFence(request)
+                    .setWritePause(request)
                     .build(),
                 attempt.getTargetSite()));
   }

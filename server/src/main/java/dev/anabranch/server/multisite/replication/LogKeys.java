@@ -30,8 +30,8 @@ final class LogKeys {
   }
 
   /** The namespace ID follows. */
-  static KeyBuilder startFenceKey() {
-    return PartitionTable.REPLICATION_FENCE.startKey();
+  static KeyBuilder startWritePauseKey() {
+    return PartitionTable.WRITE_PAUSE.startKey();
   }
 
   /** Reads the rows whose key is {@code prefix} and a namespace ID, by that ID. */
@@ -48,7 +48,7 @@ final class LogKeys {
     return rows;
   }
 
-  /** Returns a parser at the namespace ID of a descriptor key or fence key. */
+  /** Returns a parser at the namespace ID of a descriptor key or write pause key. */
   static KeyParser parseStateKey(byte[] key) {
     KeyParser parser = new KeyParser(key);
     parser.readByte();

@@ -12,8 +12,8 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Activation;
 import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
-import dev.anabranch.protocol.replication.Fence;
-import dev.anabranch.protocol.replication.FenceRequest;
+import dev.anabranch.protocol.replication.WritePause;
+import dev.anabranch.protocol.replication.WritePauseRequest;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.RestartRecord;
 import dev.anabranch.protocol.replication.SiteWatermarks;
@@ -38,7 +38,7 @@ public final class PartitionReplication implements PeerBranches {
 
   private final ReplicationSession session;
   private final OriginLogs logs;
-  private final FenceTable fences;
+  private final WritePauses writePauses;
   private final VersionFences versionFences;
   private final ConfirmationTracker confirmations;
   private final StandbyRecovery recovery;
@@ -60,7 +60,7 @@ public final class PartitionReplication implements PeerBranches {
     this.session = session;
     this.logs = new OriginLogs(session, stored.logs());
     this.storedSnapshots = stored.snapshots();
-    this.fences = new FenceTable(session, stored.fences());
+    this.writePauses = new WritePauses(session, stored.writePauses());
     this.versionFences = new VersionFences(session, logs, stored.versionFences());
     this.confirmations = new ConfirmationTracker(session, logs, versionFences);
     this.versionRaiser = new VersionRaiser(session, logs);
@@ -70,7 +70,7 @@ public final class PartitionReplication implements PeerBranches {
     this.fetcher = new SegmentFetcher(session, logs, versionFences, receivers);
     this.recovery = new StandbyRecovery(session, logs, versionFences, fetcher);
     Activator activator = new Activator(session, logs, peers, versionFences, fetcher);
-    this.lease = new PartitionWriteLease(session, logs, fences, versionFences, activator);
+    this.lease = new PartitionWriteLease(session, logs, writePauses, versionFences, activator);
     this.services =
         new ReplicationServices(
             lease,
@@ -88,7 +88,7 @@ public final class PartitionReplication implements PeerBranches {
             reader ->
                 new StoredState(
                     OriginLogs.readStoredLogs(reader),
-                    FenceTable.readStoredFences(reader),
+                    WritePauses.readStoredPauses(reader),
                     VersionFences.readStoredFences(reader),
                     StagedSnapshots.readStoredSnapshots(reader),
                     RestartGuard.readStoredRecord(reader)))
@@ -139,8 +139,8 @@ public final class PartitionReplication implements PeerBranches {
         ReplicationControl.DROP_ROWS,
         (leader, request) -> accessor.apply(leader).exclusion.dropRows(request));
     endpoint.register(
-        ReplicationControl.FENCE,
-        (leader, request) -> accessor.apply(leader).fenceAndDrain(request));
+        ReplicationControl.WRITE_PAUSE,
+        (leader, request) -> accessor.apply(leader).pauseAndDrain(request));
     endpoint.register(
         ReplicationControl.GET_STATUS,
         (leader, request) -> accessor.apply(leader).getStatus(request.getNamespaceId()));
@@ -250,13 +250,13 @@ public final class PartitionReplication implements PeerBranches {
         peers.getPeer(request.getSite()).handleExchangeRequest(request));
   }
 
-  private CompletableFuture<PartitionStatus> fenceAndDrain(FenceRequest request) {
+  private CompletableFuture<PartitionStatus> pauseAndDrain(WritePauseRequest request) {
     String namespaceId = request.getNamespaceId();
     if (session.restartGuard().isBlocked(namespaceId)) {
       throw new ApiException(
           Code.UNAVAILABLE, "The partition has restarted, and its log can be incomplete.");
     }
-    fences.addFence(namespaceId, request.getFence());
+    writePauses.addPause(namespaceId, request.getWritePause());
     return session
         .leader()
         .awaitCommit()
@@ -272,7 +272,7 @@ public final class PartitionReplication implements PeerBranches {
 
   private record StoredState(
       List<OriginLogs.StoredLog> logs,
-      Map<String, Fence> fences,
+      Map<String, WritePause> writePauses,
       Map<String, VersionFence> versionFences,
       Map<String, StagedSnapshot> snapshots,
       RestartRecord restart) {}

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A partition writes for a namespace while three conditions hold: the site has the lease for a
- * version, that version's log is the latest that the partition has, and no fence stands.
+ * version, that version's log is the latest that the partition has, and it is neither paused nor fenced.
  */
 final class PartitionWriteLease implements WriteLease {
   /** Longer than the pause of a graceful failover, shorter than an SDK's deadline of 10 s. */
@@ -35,7 +35,7 @@ final class PartitionWriteLease implements WriteLease {
 
   private final ReplicationSession session;
   private final OriginLogs logs;
-  private final FenceTable fences;
+  private final WritePauses writePauses;
   private final VersionFences versionFences;
   private final GarbageCollectionWatermarks gcWatermarks;
   private final Activator activator;
@@ -46,12 +46,12 @@ final class PartitionWriteLease implements WriteLease {
   PartitionWriteLease(
       ReplicationSession session,
       OriginLogs logs,
-      FenceTable fences,
+      WritePauses writePauses,
       VersionFences versionFences,
       Activator activator) {
     this.session = session;
     this.logs = logs;
-    this.fences = fences;
+    this.writePauses = writePauses;
     this.versionFences = versionFences;
     this.gcWatermarks = new OriginLogGcWatermarks(logs);
     this.activator = activator;
@@ -208,11 +208,11 @@ final class PartitionWriteLease implements WriteLease {
     OriginLog latest = logs.findLatestLog(namespace.getId());
     return getAuthority(namespace.getId()).equals(new Authority.Active(version))
         && (latest == null || latest.getVersion() < version)
-        && !isFenced(namespace.getId(), version);
+        && !isWriteBlocked(namespace.getId(), version);
   }
 
-  private boolean isFenced(String namespaceId, long version) {
-    return fences.isFenced(namespaceId, version)
+  private boolean isWriteBlocked(String namespaceId, long version) {
+    return writePauses.isPaused(namespaceId, version)
         || versionFences.isFenced(namespaceId, version)
         || versionFences.isRecordStale(namespaceId);
   }
@@ -223,7 +223,7 @@ final class PartitionWriteLease implements WriteLease {
             && latest.getDescriptor().hasActivation()
             && getAuthority(namespaceId) instanceof Authority.Active(long version)
             && version == latest.getVersion()
-            && !isFenced(namespaceId, version)
+            && !isWriteBlocked(namespaceId, version)
         ? latest
         : null;
   }

@@ -6,7 +6,7 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.namespace.EpochCommand;
-import dev.anabranch.protocol.replication.FenceRequest;
+import dev.anabranch.protocol.replication.WritePauseRequest;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PartitionStatusRequest;
@@ -16,11 +16,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Drives and inspects the replication of any site's partitions, from any node. Thread-safe. */
 public final class ReplicationControl {
-  static final PeerMethod<FenceRequest, PartitionStatus> FENCE =
+  static final PeerMethod<WritePauseRequest, PartitionStatus> WRITE_PAUSE =
       new PeerMethod<>(
           "replication.fence",
           TrafficClass.CONTROL,
-          FenceRequest.parser(),
+          WritePauseRequest.parser(),
           PartitionStatus.parser());
   static final PeerMethod<PartitionStatusRequest, PartitionStatus> GET_STATUS =
       new PeerMethod<>(
@@ -47,13 +47,13 @@ public final class ReplicationControl {
   }
 
   /**
-   * Durably stops the partition's writes at the fence's version, and completes when the target site
-   * stores everything that the partition has. Idempotent. The fence lifts by itself once the node's
+   * Durably stops the partition's writes at the pause's version, and completes when the target site
+   * stores everything that the partition has. Idempotent. The pause ends by itself once the node's
    * namespace record shows that the attempt has ended without a change of version.
    */
-  public CompletableFuture<PartitionStatus> fenceAndDrain(
-      String site, int partitionIndex, FenceRequest request, Duration timeout) {
-    return router.callLeader(site, GroupId.forPartition(partitionIndex), FENCE, request, timeout);
+  public CompletableFuture<PartitionStatus> pauseAndDrain(
+      String site, int partitionIndex, WritePauseRequest request, Duration timeout) {
+    return router.callLeader(site, GroupId.forPartition(partitionIndex), WRITE_PAUSE, request, timeout);
   }
 
   /** Returns the partition's watermarks once it has durably passed {@code barrier}. Idempotent. */

@@ -27,7 +27,7 @@ public final class PartitionRetention {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
   private static final long FULL_SWEEP_INTERVAL_MILLIS = Duration.ofMinutes(10).toMillis();
   private static final Set<PartitionTable> REPLICATION_TABLES =
-      EnumSet.range(PartitionTable.REPLICATION_LOG, PartitionTable.REPLICATION_FENCE);
+      EnumSet.range(PartitionTable.REPLICATION_LOG, PartitionTable.WRITE_PAUSE);
 
   private final WorkflowStore store;
   private final LeaderSession session;

@@ -59,7 +59,7 @@ public enum PartitionTable {
   /** The descriptor of each origin log. The replication package defines the keys. */
   REPLICATION_DESCRIPTOR(0x21),
   /** The fences of graceful failovers. The replication package defines the keys. */
-  REPLICATION_FENCE(0x22),
+  WRITE_PAUSE(0x22),
   /** (namespace ID): the failover version below which the partition accepts no entry (R9). */
   VERSION_FENCE(0x23),
   /** (namespace ID, workflow ID): a workflow with a trimmed log entry that a site can lack. */
