@@ -20,6 +20,7 @@ abstract class OldDiskFixture {
   static final NodeId BYSTANDER = NODES.get(2);
   static final List<NodeId> CENTRAL_NODES = ReplicaCluster.createNodeIds("central", 3);
   static final List<NodeId> WEST_NODES = ReplicaCluster.createNodeIds("west", 3);
+  static final List<NodeId> REMOTE_NODES = Stream.concat(CENTRAL_NODES.stream(), WEST_NODES.stream()).toList();
   static final List<NodeId> GLOBAL_VOTERS =
       Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
   static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
@@ -75,6 +76,38 @@ abstract class OldDiskFixture {
     GLOBAL_VOTERS.forEach(cluster::startNode);
     cluster.waitUntilCaughtUp();
     cluster.getScheduler().runFor(WITNESS_WINDOW);
+  }
+
+  void verifyGlobalGroupSurvivesOneKillPerSite() {
+    List<NodeId> killedNodes = List.of(INTACT, CENTRAL_NODES.getFirst(), WEST_NODES.getLast());
+    killedNodes.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.getScheduler().runFor(Duration.ofSeconds(7));
+
+    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isFalse();
+    assertThat(isRecovering(BYSTANDER, GroupId.GLOBAL_METADATA)).isFalse();
+    cluster.waitForWrites(20);
+    killedNodes.forEach(cluster::startNode);
+    cluster.verifyConvergence();
+  }
+
+  void restartGlobalVoterOnOldDisk(DiskLoss loss) {
+    startGlobalCluster();
+    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      forgetful.killProcess();
+    }
+    VirtualDisk.Image image = forgetful.getDisk().copyImage();
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      cluster.startNode(FORGETFUL);
+      cluster.waitUntilCaughtUp();
+    }
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    forgetful.killProcess();
+    forgetful.getDisk().restoreImage(image);
+    // Without a quorum, no leader admits the global replica.
+    REMOTE_NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.startNode(FORGETFUL);
+    runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
   }
 
   void runUntilOnlyGlobalVoterIsRecovering(NodeId node) {

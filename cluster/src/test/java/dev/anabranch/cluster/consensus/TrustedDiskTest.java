@@ -7,7 +7,6 @@ import dev.anabranch.simulator.environment.VirtualDisk;
 import dev.anabranch.simulator.environment.VirtualMachine;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,39 +150,14 @@ class TrustedDiskTest extends OldDiskFixture {
       runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
     }
 
-    List<NodeId> killedNodes = List.of(INTACT, CENTRAL_NODES.getFirst(), WEST_NODES.getLast());
-    killedNodes.forEach(node -> cluster.getMachine(node).killProcess());
-    cluster.getScheduler().runFor(Duration.ofSeconds(7));
-
-    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isFalse();
-    assertThat(isRecovering(BYSTANDER, GroupId.GLOBAL_METADATA)).isFalse();
-    cluster.waitForWrites(20);
-    killedNodes.forEach(cluster::startNode);
-    cluster.verifyConvergence();
+    verifyGlobalGroupSurvivesOneKillPerSite();
   }
 
   /** The second restart finds a current disk, on which the global replica is still the old copy. */
   @ParameterizedTest
   @EnumSource(names = {"COPIED_WHILE_RUNNING", "COPIED_WHILE_STOPPED"})
   void neverAttestsGlobalVoterWhoseDiskWasOldBeforeAnEarlierRestart(DiskLoss loss) {
-    startGlobalCluster();
-    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
-    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
-      forgetful.killProcess();
-    }
-    VirtualDisk.Image image = forgetful.getDisk().copyImage();
-    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
-      cluster.startNode(FORGETFUL);
-      cluster.waitUntilCaughtUp();
-    }
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-    forgetful.killProcess();
-    forgetful.getDisk().restoreImage(image);
-    // Without a quorum, no leader admits the global replica.
-    List<NodeId> remoteNodes = Stream.concat(CENTRAL_NODES.stream(), WEST_NODES.stream()).toList();
-    remoteNodes.forEach(node -> cluster.getMachine(node).killProcess());
-    cluster.startNode(FORGETFUL);
-    runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
+    restartGlobalVoterOnOldDisk(loss);
 
     NODES.forEach(node -> cluster.getMachine(node).killProcess());
     cluster.startNode(FORGETFUL);
@@ -193,7 +167,7 @@ class TrustedDiskTest extends OldDiskFixture {
     assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isFalse();
     assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isTrue();
     cluster.startNode(INTACT);
-    remoteNodes.forEach(cluster::startNode);
+    REMOTE_NODES.forEach(cluster::startNode);
     cluster.verifyConvergence();
   }
 

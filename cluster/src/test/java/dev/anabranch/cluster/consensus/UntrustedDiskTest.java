@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.cluster.consensus.raft.ElectionWait;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.simulator.environment.VirtualDisk;
-import dev.anabranch.simulator.environment.VirtualMachine;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,38 +77,14 @@ class UntrustedDiskTest extends OldDiskFixture {
       cluster.getScheduler().runFor(Duration.ofSeconds(1));
     }
 
-    List<NodeId> killedNodes = List.of(INTACT, CENTRAL_NODES.getFirst(), WEST_NODES.getLast());
-    killedNodes.forEach(node -> cluster.getMachine(node).killProcess());
-    cluster.getScheduler().runFor(Duration.ofSeconds(7));
-
-    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isFalse();
-    assertThat(isRecovering(BYSTANDER, GroupId.GLOBAL_METADATA)).isFalse();
-    cluster.waitForWrites(20);
-    killedNodes.forEach(cluster::startNode);
-    cluster.verifyConvergence();
+    verifyGlobalGroupSurvivesOneKillPerSite();
   }
 
   /** The second restart finds a current disk, on which the global replica is still the old copy. */
   @ParameterizedTest
   @EnumSource(names = {"COPIED_WHILE_RUNNING", "COPIED_WHILE_STOPPED"})
   void neverCountsGlobalVoterWhoseDiskWasOldBeforeAnEarlierRestart(DiskLoss loss) {
-    startGlobalCluster();
-    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
-    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
-      forgetful.killProcess();
-    }
-    VirtualDisk.Image image = forgetful.getDisk().copyImage();
-    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
-      cluster.startNode(FORGETFUL);
-      cluster.waitUntilCaughtUp();
-    }
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-    forgetful.killProcess();
-    forgetful.getDisk().restoreImage(image);
-    List<NodeId> remoteNodes = Stream.concat(CENTRAL_NODES.stream(), WEST_NODES.stream()).toList();
-    remoteNodes.forEach(node -> cluster.getMachine(node).killProcess());
-    cluster.startNode(FORGETFUL);
-    runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
+    restartGlobalVoterOnOldDisk(loss);
 
     NODES.forEach(node -> cluster.getMachine(node).killProcess());
     NODES.forEach(cluster::startNode);
@@ -118,7 +92,7 @@ class UntrustedDiskTest extends OldDiskFixture {
 
     assertThat(isRecovering(FORGETFUL, PARTITION)).isFalse();
     assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isTrue();
-    remoteNodes.forEach(cluster::startNode);
+    REMOTE_NODES.forEach(cluster::startNode);
     cluster.verifyConvergence();
   }
 

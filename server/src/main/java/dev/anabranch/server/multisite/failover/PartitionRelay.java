@@ -52,7 +52,8 @@ record PartitionRelay(FailoverContext context) {
               call.getGetStatus().getNamespaceId(),
               timeout);
       case WRITE_PAUSE ->
-          control.pauseAndDrain(call.getSite(), call.getPartitionIndex(), call.getWritePause(), timeout);
+          control.pauseAndDrain(
+              call.getSite(), call.getPartitionIndex(), call.getWritePause(), timeout);
       case REQUEST_NOT_SET ->
           throw Errors.createInvalidArgument("The relayed call has no request.");
     };

@@ -8,12 +8,12 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.replication.WritePause;
-import dev.anabranch.protocol.replication.WritePauseRequest;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.protocol.replication.RelayedPartitionCall;
 import dev.anabranch.protocol.replication.SiteChangeBarrier;
+import dev.anabranch.protocol.replication.WritePause;
+import dev.anabranch.protocol.replication.WritePauseRequest;
 import dev.anabranch.server.multisite.replication.ReplicationControl;
 import java.time.Duration;
 import java.util.Comparator;
@@ -88,7 +88,10 @@ final class ReplicationProbe {
             control.applyBarrier(site, partitionIndex, barrier, remainingTime));
   }
 
-  /** Completes when every partition of the source site has paused its writes and the target has its log. */
+  /**
+   * Completes when every partition of the source site has paused its writes and the target has its
+   * log.
+   */
   CompletableFuture<?> drainPartitions(
       String namespaceId, FailoverRecord attempt, Duration timeout) {
     WritePauseRequest request =

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A partition writes for a namespace while three conditions hold: the site has the lease for a
- * version, that version's log is the latest that the partition has, and it is neither paused nor fenced.
+ * version, that version's log is the latest that the partition has, and it is neither paused nor
+ * fenced.
  */
 final class PartitionWriteLease implements WriteLease {
   /** Longer than the pause of a graceful failover, shorter than an SDK's deadline of 10 s. */

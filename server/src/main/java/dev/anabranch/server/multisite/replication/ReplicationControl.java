@@ -6,11 +6,11 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.namespace.EpochCommand;
-import dev.anabranch.protocol.replication.WritePauseRequest;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PartitionStatusRequest;
 import dev.anabranch.protocol.replication.SiteChangeBarrier;
+import dev.anabranch.protocol.replication.WritePauseRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,7 +53,8 @@ public final class ReplicationControl {
    */
   public CompletableFuture<PartitionStatus> pauseAndDrain(
       String site, int partitionIndex, WritePauseRequest request, Duration timeout) {
-    return router.callLeader(site, GroupId.forPartition(partitionIndex), WRITE_PAUSE, request, timeout);
+    return router.callLeader(
+        site, GroupId.forPartition(partitionIndex), WRITE_PAUSE, request, timeout);
   }
 
   /** Returns the partition's watermarks once it has durably passed {@code barrier}. Idempotent. */

@@ -7,9 +7,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The write pauses of graceful failovers, one per namespace. A committed pause is this partition's release of
- * the lease: the target site can start as soon as all partitions have one and have drained. It
- * therefore stands until a namespace record proves that its attempt ended at the same version.
+ * The write pauses of graceful failovers, one per namespace. A committed pause is this partition's
+ * release of the lease: the target site can start as soon as all partitions have one and have
+ * drained. It therefore stands until a namespace record proves that its attempt ended at the same
+ * version.
  */
 final class WritePauses {
   private final ReplicationSession session;

@@ -58,7 +58,7 @@ public enum PartitionTable {
   REPLICATION_LOG(0x20),
   /** The descriptor of each origin log. The replication package defines the keys. */
   REPLICATION_DESCRIPTOR(0x21),
-  /** The fences of graceful failovers. The replication package defines the keys. */
+  /** The write pauses of graceful failovers. The replication package defines the keys. */
   WRITE_PAUSE(0x22),
   /** (namespace ID): the failover version below which the partition accepts no entry (R9). */
   VERSION_FENCE(0x23),

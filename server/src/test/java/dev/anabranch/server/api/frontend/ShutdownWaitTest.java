@@ -3,10 +3,7 @@ package dev.anabranch.server.api.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.anabranch.cluster.runtime.ThreadedRuntime;
-import dev.anabranch.server.api.grpc.GrpcListener;
-import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
+import dev.anabranch.server.api.grpc.LoopbackServer;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,8 +12,6 @@ import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
 import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +19,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,13 +31,8 @@ class ShutdownWaitTest {
   private final BlockingQueue<CompletableFuture<QueryWorkflowResponse>> pendingResponses =
       new LinkedBlockingQueue<>();
   private final List<CompletableFuture<QueryWorkflowResponse>> responses = new ArrayList<>();
-  private GrpcListener listener;
-  private ManagedChannel channel;
 
-  @AutoClose
-  private final ThreadedRuntime runtime =
-      ThreadedRuntime.start(
-          ThreadedRuntime.Settings.forDataLoops(1), new SimpleMeterRegistry(), (_, _) -> {});
+  @AutoClose private LoopbackServer server;
 
   @BeforeEach
   void startListener() throws IOException {
@@ -56,20 +45,7 @@ class ShutdownWaitTest {
           pendingResponses.add(response);
           return response;
         });
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listener =
-        GrpcListener.start(
-            address, runtime.startSocketLoops("grpc", 1), null, dispatcher, clock, List.of());
-    channel =
-        ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
-            .usePlaintext()
-            .build();
-  }
-
-  @AfterEach
-  void stopListener() {
-    channel.shutdownNow();
-    listener.close();
+    server = LoopbackServer.startServer(dispatcher, clock, 1);
   }
 
   @Test
@@ -80,7 +56,7 @@ class ShutdownWaitTest {
     clock.advanceTime(Duration.ofSeconds(11));
     Future<QueryWorkflowResponse> newQuery = sendQuery("temporal-python");
 
-    CompletableFuture<Void> drain = listener.drainOldWaits();
+    CompletableFuture<Void> drain = server.listener().drainOldWaits();
 
     assertThatThrownBy(goQuery::get).hasMessageContaining("UNAVAILABLE");
     assertThatThrownBy(newQuery::get).hasMessageContaining("UNAVAILABLE");
@@ -94,7 +70,7 @@ class ShutdownWaitTest {
   void newQueryDoesNotDelayTheShutdown() throws InterruptedException {
     Future<QueryWorkflowResponse> query = sendQuery("temporal-python");
 
-    assertThat(listener.drainOldWaits()).isCompleted();
+    assertThat(server.listener().drainOldWaits()).isCompleted();
     assertThat(query).isNotDone();
   }
 
@@ -103,13 +79,13 @@ class ShutdownWaitTest {
     Metadata headers = new Metadata();
     headers.put(Metadata.Key.of("client-name", Metadata.ASCII_STRING_MARSHALLER), sdkName);
     Future<QueryWorkflowResponse> query =
-        WorkflowServiceGrpc.newFutureStub(channel)
+        WorkflowServiceGrpc.newFutureStub(server.channel())
             .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
             .queryWorkflow(QueryWorkflowRequest.getDefaultInstance());
     responses.add(pendingResponses.take());
     assertThatThrownBy(
             () ->
-                WorkflowServiceGrpc.newBlockingStub(channel)
+                WorkflowServiceGrpc.newBlockingStub(server.channel())
                     .listWorkers(ListWorkersRequest.getDefaultInstance()))
         .hasMessageContaining("UNIMPLEMENTED");
     return query;

@@ -2,23 +2,17 @@ package dev.anabranch.server.api.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.api.frontend.ManualClock;
-import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.temporal.api.workflowservice.v1.GetSystemInfoRequest;
 import io.temporal.api.workflowservice.v1.GetSystemInfoResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -26,11 +20,6 @@ import org.junit.jupiter.api.Timeout;
 final class ConnectionProbeTest {
   private final ManualClock clock = new ManualClock();
   private final ApiDispatcher dispatcher = new ApiDispatcher(new SimpleMeterRegistry());
-
-  @AutoClose
-  private final ThreadedRuntime runtime =
-      ThreadedRuntime.start(
-          ThreadedRuntime.Settings.forDataLoops(1), new SimpleMeterRegistry(), (_, _) -> {});
 
   @Test
   void startOfAnAcknowledgedProbeBoundsTheSendTimeOfLaterCallsOnly() throws IOException {
@@ -52,21 +41,10 @@ final class ConnectionProbeTest {
   }
 
   private void sendCalls(int callCount) throws IOException {
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (GrpcListener listener =
-        GrpcListener.start(
-            address, runtime.startSocketLoops("grpc", 1), null, dispatcher, clock, List.of())) {
-      ManagedChannel channel =
-          ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
-              .usePlaintext()
-              .build();
-      try {
-        var stub = WorkflowServiceGrpc.newBlockingStub(channel);
-        for (int index = 0; index < callCount; index++) {
-          assertThat(stub.getSystemInfo(GetSystemInfoRequest.getDefaultInstance())).isNotNull();
-        }
-      } finally {
-        channel.shutdownNow();
+    try (LoopbackServer server = LoopbackServer.startServer(dispatcher, clock, 1)) {
+      var stub = WorkflowServiceGrpc.newBlockingStub(server.channel());
+      for (int index = 0; index < callCount; index++) {
+        assertThat(stub.getSystemInfo(GetSystemInfoRequest.getDefaultInstance())).isNotNull();
       }
     }
   }

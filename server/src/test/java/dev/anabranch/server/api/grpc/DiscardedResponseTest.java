@@ -3,25 +3,18 @@ package dev.anabranch.server.api.grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.ManualClock;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,13 +28,8 @@ class DiscardedResponseTest {
       PollActivityTaskQueueRequest.getDefaultInstance();
 
   private final CompletableFuture<Boolean> discard = new CompletableFuture<>();
-  private GrpcListener listener;
-  private ManagedChannel channel;
 
-  @AutoClose
-  private final ThreadedRuntime runtime =
-      ThreadedRuntime.start(
-          ThreadedRuntime.Settings.forDataLoops(1), new SimpleMeterRegistry(), (_, _) -> {});
+  @AutoClose private LoopbackServer server;
 
   @BeforeEach
   void startListener() throws IOException {
@@ -55,31 +43,15 @@ class DiscardedResponseTest {
                   .setTaskToken(ByteString.copyFrom(new byte[RESPONSE_BYTES]))
                   .build());
         });
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listener =
-        GrpcListener.start(
-            address,
-            runtime.startSocketLoops("grpc", 1),
-            null,
-            dispatcher,
-            new ManualClock(),
-            List.of());
-    channel =
-        ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
-            .usePlaintext()
-            .build();
-  }
-
-  @AfterEach
-  void stopListener() {
-    channel.shutdownNow();
-    listener.close();
+    server = LoopbackServer.startServer(dispatcher, new ManualClock(), 1);
   }
 
   @Test
   void responseIsDiscardedIfItsCallIsCancelledBeforeTheTrailers() {
     var call =
-        channel.newCall(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), CallOptions.DEFAULT);
+        server
+            .channel()
+            .newCall(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), CallOptions.DEFAULT);
     var responseHeaders = new CompletableFuture<Metadata>();
     call.start(
         new ClientCall.Listener<>() {
@@ -100,9 +72,10 @@ class DiscardedResponseTest {
 
   @Test
   void receivedResponseIsNotDiscardedWhenItsConnectionCloses() {
-    WorkflowServiceGrpc.newBlockingStub(channel).pollActivityTaskQueue(REQUEST);
+    WorkflowServiceGrpc.newBlockingStub(server.channel()).pollActivityTaskQueue(REQUEST);
 
-    stopListener();
+    server.channel().shutdownNow();
+    server.listener().close();
 
     assertThat(discard).isNotDone();
   }

@@ -10,7 +10,6 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.ClientMessages;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
@@ -19,8 +18,6 @@ import dev.anabranch.server.api.frontend.CallFilter;
 import dev.anabranch.server.api.frontend.ManualClock;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -46,8 +43,6 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,7 +51,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,37 +64,14 @@ class GrpcListenerTest {
   private static final int INCOMPLETE_REQUEST_BYTES = 60 << 10;
 
   private final ApiDispatcher dispatcher = new ApiDispatcher(new SimpleMeterRegistry());
-  private GrpcListener listener;
-  private ManagedChannel channel;
   private WorkflowServiceGrpc.WorkflowServiceBlockingStub stub;
 
-  @AutoClose
-  private final ThreadedRuntime runtime =
-      ThreadedRuntime.start(
-          ThreadedRuntime.Settings.forDataLoops(1), new SimpleMeterRegistry(), (_, _) -> {});
+  @AutoClose private LoopbackServer server;
 
   @BeforeEach
   void startListener() throws IOException {
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listener =
-        GrpcListener.start(
-            address,
-            runtime.startSocketLoops("grpc", 2),
-            null,
-            dispatcher,
-            new ManualClock(),
-            List.of());
-    channel =
-        ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
-            .usePlaintext()
-            .build();
-    stub = WorkflowServiceGrpc.newBlockingStub(channel);
-  }
-
-  @AfterEach
-  void stopListener() {
-    channel.shutdownNow();
-    listener.close();
+    server = LoopbackServer.startServer(dispatcher, new ManualClock(), 2);
+    stub = WorkflowServiceGrpc.newBlockingStub(server.channel());
   }
 
   @Test
@@ -121,10 +92,11 @@ class GrpcListenerTest {
                     .setServerVersion(String.valueOf(context.getClientAddress()))
                     .build()));
     var openCall =
-        WorkflowServiceGrpc.newFutureStub(channel).describeNamespace(createRequest("freight"));
+        WorkflowServiceGrpc.newFutureStub(server.channel())
+            .describeNamespace(createRequest("freight"));
     String address = firstAddress.get();
 
-    listener.closeConnections();
+    server.listener().closeConnections();
 
     while (address.equals(firstAddress.get())) {
       address = stub.getSystemInfo(GetSystemInfoRequest.getDefaultInstance()).getServerVersion();
@@ -143,7 +115,8 @@ class GrpcListenerTest {
           return new CompletableFuture<>();
         });
     var call =
-        WorkflowServiceGrpc.newFutureStub(channel).describeNamespace(createRequest("freight"));
+        WorkflowServiceGrpc.newFutureStub(server.channel())
+            .describeNamespace(createRequest("freight"));
     CallContext context = openContext.get();
     CompletableFuture.allOf(context.probeClient(), context.probeClient(), context.probeClient())
         .get();
@@ -226,7 +199,7 @@ class GrpcListenerTest {
           handlerThreads.add(Thread.currentThread());
           return response;
         });
-    var futureStub = WorkflowServiceGrpc.newFutureStub(channel).withCompression("gzip");
+    var futureStub = WorkflowServiceGrpc.newFutureStub(server.channel()).withCompression("gzip");
     var calls =
         Stream.generate(() -> futureStub.describeNamespace(createRequest("x".repeat(4_000_000))))
             .limit(admittedCount + 1)
@@ -252,7 +225,9 @@ class GrpcListenerTest {
 
     Status status =
         getFailure(
-            () -> ClientCalls.blockingUnaryCall(channel, method, CallOptions.DEFAULT, invalidUtf8));
+            () ->
+                ClientCalls.blockingUnaryCall(
+                    server.channel(), method, CallOptions.DEFAULT, invalidUtf8));
 
     assertThat(status.getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
     assertThat(status.getDescription()).startsWith("Malformed request");
@@ -355,7 +330,8 @@ class GrpcListenerTest {
           receivedContext.complete(context);
           return new CompletableFuture<DescribeNamespaceResponse>();
         });
-    var call = WorkflowServiceGrpc.newFutureStub(channel).describeNamespace(createRequest("a"));
+    var call =
+        WorkflowServiceGrpc.newFutureStub(server.channel()).describeNamespace(createRequest("a"));
     CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
     CallContext context = receivedContext.join();
     context.addCancellationListener(() -> cancelled.complete(context.isCancelled()));
@@ -382,7 +358,7 @@ class GrpcListenerTest {
 
     // No call requests its message, so flow control keeps the responses on the server.
     for (long bytes = 0; bytes < 2 * BufferBudget.MAX_CONNECTION_BYTES; bytes += 3 << 20) {
-      var call = channel.newCall(method, CallOptions.DEFAULT);
+      var call = server.channel().newCall(method, CallOptions.DEFAULT);
       call.start(statusListener, new Metadata());
       call.sendMessage(createRequest("freight"));
       call.halfClose();
@@ -394,7 +370,7 @@ class GrpcListenerTest {
 
   @Test
   void boundsTheIncompleteRequestsOfAConnection() {
-    try (RawConnection connection = new RawConnection(listener.getPort())) {
+    try (RawConnection connection = new RawConnection(server.listener().getPort())) {
       var trailers = sendIncompleteRequests(connection, BufferBudget.MAX_CONNECTION_BYTES);
 
       assertThat(trailers.join().getInt("grpc-status"))
@@ -413,7 +389,7 @@ class GrpcListenerTest {
     List<RawConnection> connections = new ArrayList<>();
     List<CompletableFuture<Http2Headers>> refusals = new ArrayList<>();
     for (long bytes = 0; bytes < BufferBudget.MAX_NODE_BYTES; bytes += bytesPerConnection) {
-      connections.add(new RawConnection(listener.getPort()));
+      connections.add(new RawConnection(server.listener().getPort()));
       refusals.add(sendIncompleteRequests(connections.getLast(), bytesPerConnection));
     }
 
@@ -430,7 +406,7 @@ class GrpcListenerTest {
   void readsAndRefusesDataThatFollowsTheRequest() {
     var method = WorkflowServiceGrpc.getDescribeNamespaceMethod();
     dispatcher.register(method, (request, context) -> new CompletableFuture<>());
-    try (RawConnection connection = new RawConnection(listener.getPort())) {
+    try (RawConnection connection = new RawConnection(server.listener().getPort())) {
       var twoEmptyMessages = Unpooled.buffer().writeZero(10);
 
       var trailers = connection.sendBody(method.getFullMethodName(), twoEmptyMessages).join();
@@ -441,12 +417,12 @@ class GrpcListenerTest {
 
   @Test
   void reportsHealthPerService() {
-    var health = HealthGrpc.newBlockingStub(channel);
+    var health = HealthGrpc.newBlockingStub(server.channel());
     var request =
         HealthCheckRequest.newBuilder().setService(WorkflowServiceGrpc.SERVICE_NAME).build();
     assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
 
-    listener.setServing(true);
+    server.listener().setServing(true);
 
     assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
   }

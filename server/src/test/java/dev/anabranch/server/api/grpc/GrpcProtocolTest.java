@@ -15,14 +15,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
-import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.api.frontend.ManualClock;
 import dev.anabranch.server.api.grpc.FrameClient.Frame;
 import io.grpc.CallOptions;
-import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -41,8 +38,6 @@ import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
 import io.temporal.api.workflowservice.v1.GetSystemInfoResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -71,14 +66,9 @@ final class GrpcProtocolTest {
 
   private final BlockingQueue<CallContext> heldContexts = new LinkedBlockingQueue<>();
   private final CompletableFuture<GetSystemInfoResponse> heldResponse = new CompletableFuture<>();
-  private GrpcListener listener;
   private FrameClient client;
-  private ManagedChannel channel;
 
-  @AutoClose
-  private final ThreadedRuntime runtime =
-      ThreadedRuntime.start(
-          ThreadedRuntime.Settings.forDataLoops(1), new SimpleMeterRegistry(), (_, _) -> {});
+  @AutoClose private LoopbackServer server;
 
   @BeforeEach
   void startListener() throws Exception {
@@ -92,27 +82,13 @@ final class GrpcProtocolTest {
           heldContexts.add(context);
           return heldResponse;
         });
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listener =
-        GrpcListener.start(
-            address,
-            runtime.startSocketLoops("grpc", 1),
-            null,
-            dispatcher,
-            new ManualClock(),
-            List.of());
-    client = new FrameClient(listener.getPort());
-    channel =
-        ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
-            .usePlaintext()
-            .build();
+    server = LoopbackServer.startServer(dispatcher, new ManualClock(), 1);
+    client = new FrameClient(server.listener().getPort());
   }
 
   @AfterEach
   void stopListener() throws Exception {
     client.close();
-    channel.shutdownNow();
-    listener.close();
   }
 
   @Test
@@ -135,7 +111,7 @@ final class GrpcProtocolTest {
   @ParameterizedTest
   @ValueSource(strings = {"identity", "gzip"})
   void servesConcurrentMessagesAroundEachFrameAndWindowSize(String compression) throws Exception {
-    var stub = WorkflowServiceGrpc.newFutureStub(channel).withCompression(compression);
+    var stub = WorkflowServiceGrpc.newFutureStub(server.channel()).withCompression(compression);
     List<DescribeNamespaceRequest> requests =
         IntStream.of(20, 8 << 10, 16 << 10, 64 << 10, 1 << 20)
             .flatMap(size -> IntStream.range(size - 20, size + 2))
@@ -290,7 +266,7 @@ final class GrpcProtocolTest {
   @Test
   void shutdownServesACallThatCrossesItsGoAway() throws Exception {
     client.readUntilPingAcknowledgement();
-    listener.stopAccepting();
+    server.listener().stopAccepting();
     assertThat(client.readFrame(GO_AWAY).payload().getInt(0)).isEqualTo(Integer.MAX_VALUE);
     Frame ping = client.readFrame(PING);
 
@@ -308,7 +284,7 @@ final class GrpcProtocolTest {
     client.writeCall(1, createHeaders(HELD_METHOD), createEmptyMessage());
     assertThat(heldContexts.take().isCancelled()).isFalse();
 
-    CompletableFuture<Void> closure = CompletableFuture.runAsync(listener::close);
+    CompletableFuture<Void> closure = CompletableFuture.runAsync(server.listener()::close);
 
     assertThat(readStatus()).isEqualTo(Status.Code.UNAVAILABLE);
     client.close();
@@ -318,13 +294,13 @@ final class GrpcProtocolTest {
   @Test
   void healthWatchReportsEachChange() {
     var statuses =
-        HealthGrpc.newBlockingStub(channel).watch(HealthCheckRequest.getDefaultInstance());
+        HealthGrpc.newBlockingStub(server.channel()).watch(HealthCheckRequest.getDefaultInstance());
     assertThat(statuses.next().getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
 
-    listener.setServing(true);
+    server.listener().setServing(true);
     assertThat(statuses.next().getStatus()).isEqualTo(ServingStatus.SERVING);
 
-    listener.stopAccepting();
+    server.listener().stopAccepting();
     assertThat(statuses.next().getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
   }
 
@@ -336,7 +312,7 @@ final class GrpcProtocolTest {
             .setFullMethodName(
                 "grpc.reflection." + version + ".ServerReflection/ServerReflectionInfo")
             .build();
-    var call = ClientCalls.blockingBidiStreamingCall(channel, method, CallOptions.DEFAULT);
+    var call = ClientCalls.blockingBidiStreamingCall(server.channel(), method, CallOptions.DEFAULT);
     var request = ServerReflectionRequest.newBuilder();
 
     assertThat(call.write(request.setListServices("").build())).isTrue();
