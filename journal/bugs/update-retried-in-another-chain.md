@@ -40,3 +40,25 @@ sends the same update on purpose. The server receives the same bytes in the same
 | Recognize retries for a limited time | Not built. It narrows both errors, and removes neither |
 
 A refusal runs nothing, so answering it with the earlier outcome discards no update. That is done only for random UUIDs: `approval` sent to today's closed run must not get yesterday's result.
+
+## A second attempt
+
+A model that had not written the argument above tested its premise, that a retry has the same bytes. A mock server answered one update with `UNAVAILABLE`, then with the
+stage `ADMITTED` and a run ID, and then with `ACCEPTED`. It recorded each request and its headers.
+
+| SDK | After `UNAVAILABLE` | After `ADMITTED` |
+| --- | --- | --- |
+| Go 1.53 | The same message, with the header `x-retry-attempt: 1` | The same message, without that header or the run ID |
+| Python 1.38 | The same message and headers | The same message and headers, without the run ID |
+
+So the manual's "no SDK marks a retry" was wrong for Go. The header still gives no fix. None of these was built:
+
+| Option | Why it fails |
+| --- | --- |
+| Answer a marked retry from the earlier chain | The header says that this call has had an attempt, not that the earlier acceptance was that attempt. A program that reuses an update ID in a new chain, and whose first attempt meets a failover, would lose its update and be told that it succeeded. Python sends no such header |
+| Bind the call to a run first, by answering `ADMITTED` with the run ID | Both SDKs repeat the original message, so the run ID never comes back |
+| Answer `ACCEPTED` without applying, and apply at the poll, which names the run | The stage would be false: the validator has not run. A caller that never polls would lose the update |
+| Refuse an equal update in a later chain with `FAILED_PRECONDITION` | Nothing would run twice. But a final refusal promises that the request had no effect, which is false for the retry. It also breaks `reusedUpdateIdRunsInTheNextChain`, which works on Temporal |
+| Compare deadlines, since the attempts of one call can share one | It depends on clocks and on each SDK's timeouts, so it only narrows both errors |
+
+The row stays. A client avoids it by naming the run or the first run.

@@ -20,7 +20,8 @@ abstract class OldDiskFixture {
   static final NodeId BYSTANDER = NODES.get(2);
   static final List<NodeId> CENTRAL_NODES = ReplicaCluster.createNodeIds("central", 3);
   static final List<NodeId> WEST_NODES = ReplicaCluster.createNodeIds("west", 3);
-  static final List<NodeId> REMOTE_NODES = Stream.concat(CENTRAL_NODES.stream(), WEST_NODES.stream()).toList();
+  static final List<NodeId> REMOTE_NODES =
+      Stream.concat(CENTRAL_NODES.stream(), WEST_NODES.stream()).toList();
   static final List<NodeId> GLOBAL_VOTERS =
       Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
   static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
