@@ -79,12 +79,13 @@ public final class Matcher {
             directory,
             router,
             selector,
-            new OverdueQueues(runtime.getClock()));
+            new OverdueQueues(runtime.getClock()),
+ new BacklogPacer(runtime.getClock(), runtime.getDataLoops().size()));
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
     leaderClient = new LeaderClient(context, backlogWaits);
     rendezvous = new Rendezvous(context);
     rateLimitNotices = new RateLimitNotices(context);
-    statistics = new QueueStatistics(runtime.getClock());
+    statistics = new QueueStatistics(runtime.getClock(), context.backlogPacer());
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
     transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
@@ -177,6 +178,10 @@ public final class Matcher {
         ? backlogWaits.getWaitMillisForLocalPolls(key)
         : backlogWaits.getWaitMillis(key);
   }
+
+  public BacklogPacer getBacklogPacer() {
+ return context.backlogPacer();
+ }
 
   public BacklogWaits getBacklogWaits() {
     return backlogWaits;

@@ -25,7 +25,8 @@ record MatchingContext(
     NamespaceDirectory directory,
     GroupRouter router,
     RendezvousSelector selector,
-    OverdueQueues overdueQueues) {
+    OverdueQueues overdueQueues,
+ BacklogPacer backlogPacer) {
   /**
    * Nodes at their peak throughput measured 65 to 95%, because their threads wait for each other.
    */

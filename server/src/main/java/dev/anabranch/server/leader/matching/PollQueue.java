@@ -370,8 +370,8 @@ final class PollQueue {
       }
       isFetching = true;
       source = sources.removeFirst();
-      request =
-          FetchTasksRequest.newBuilder().setIdlePollCount(pollCount - fetchedHints.getCount());
+      int count = context.backlogPacer().limitFetchCount(key, pollCount - fetchedHints.getCount());
+      request = FetchTasksRequest.newBuilder().setIdlePollCount(count);
       maxTasksPerSecond.ifPresent(rate -> request.setMaxTasksPerSecond(DoubleValue.of(rate)));
     }
     FetchTasksRequest sentRequest = request.setQueue(queueId).build();
@@ -379,6 +379,7 @@ final class PollQueue {
         context
             .transport()
             .call(source, MatchingMethods.FETCH_TASKS, sentRequest, MatchingMethods.CALL_TIMEOUT)
+.thenCompose(batch -> context.backlogPacer().delayBatch(key, batch, context.getLoop(key)))
             .exceptionally(
                 failure -> {
                   context.getLoop(key).schedule(FETCH_RETRY_DELAY, this::fetchFromPrimaryNode);

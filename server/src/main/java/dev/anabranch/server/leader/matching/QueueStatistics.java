@@ -37,6 +37,7 @@ final class QueueStatistics {
   }
 
   private final NodeClock clock;
+  private final BacklogPacer pacer;
   private final long originNanos;
 
   /** By unversioned queue. */
@@ -45,13 +46,15 @@ final class QueueStatistics {
   private final NavigableMap<Long, Map<QueueKey, Map<Integer, TaskCounts>>> countsByInterval =
       new ConcurrentSkipListMap<>();
 
-  QueueStatistics(NodeClock clock) {
+  QueueStatistics(NodeClock clock, BacklogPacer pacer) {
+ this.pacer = pacer;
     this.clock = clock;
     this.originNanos = clock.getMonotonicNanos();
   }
 
   /** {@code source} is the queue of a {@link BacklogRow}. {@code increment} can be negative. */
   void addRows(QueueKey source, RowGroup group, long increment) {
+ pacer.recordRowChange(source, increment > 0);
     rowCounts.compute(
         source.removeVersion(),
         (_, previous) -> {

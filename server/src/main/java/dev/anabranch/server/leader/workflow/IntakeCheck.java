@@ -1,5 +1,8 @@
 package dev.anabranch.server.leader.workflow;
 
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.server.leader.matching.QueueKey;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Decision;
@@ -45,7 +48,8 @@ final class IntakeCheck {
   }
 
   /** A retry that stores nothing is never refused. An update has waited for a current standby. */
-  void checkAfterHandler(Decision decision) {
+  void checkAfterHandler(WorkflowTransaction update) {
+ Decision decision = update.getDecision();
     if (method.kind() != CallKind.CLIENT_WRITE || !decision.hasRecords()) {
       return;
     }
@@ -56,8 +60,12 @@ final class IntakeCheck {
           .getLagLimiter()
           .checkNewWork(call.getNamespaceId(), !hadOpenRun && method.isStart());
     }
+    String queueName = decision.getRun().getStart().getTaskQueue().getName();
+    if (wakesWorkflow || method.isStart()) {
+      QueueKey queue = QueueKey.forWorkflowTasks(call.getNamespaceId(), queueName);
+      Futures.runOnSuccess(update.getCommit(), () -> leader.matcher().getBacklogPacer().recordWrite(queue, arrivalNanos));
+    }
     if (wakesWorkflow) {
-      String queueName = decision.getRun().getStart().getTaskQueue().getName();
       leader.matcher().getBacklogWaits().recordSignal(call.getNamespaceId(), queueName);
     }
   }

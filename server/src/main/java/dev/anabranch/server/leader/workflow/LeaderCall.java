@@ -113,7 +113,7 @@ public final class LeaderCall {
           intakeCheck.checkBeforeHandler(update.getDecision());
           R result = handler.apply(update);
           StateSizeLimit.checkGrowth(update.getDecision());
-          intakeCheck.checkAfterHandler(update.getDecision());
+          intakeCheck.checkAfterHandler(update);
           return result;
         };
     return request.updateWorkflow(

@@ -207,6 +207,8 @@ final class TaskStarter {
       WorkflowTransaction update, TaskHint hint, Poller poller) {
     QueueId queue = poller.getQueue();
     Decision decision = update.getDecision();
+    String workflowQueueName = decision.getRun().getStart().getTaskQueue().getName();
+    matcher.getBacklogPacer().recordTaskStart(QueueKey.forWorkflowTasks(queue.getNamespaceId(), workflowQueueName), hint);
     PendingActivity activity =
         Activities.findActivity(decision.getRun(), hint.getScheduledEventId());
     DispatchableTask task =

@@ -59,7 +59,7 @@ public final class PacingBudget {
   private int idleWindowCount = MIN_IDLE_WINDOWS;
   private boolean delayedInWindow;
 
-  PacingBudget(NodeClock clock, int loopCount) {
+  public PacingBudget(NodeClock clock, int loopCount) {
     this.clock = clock;
     this.loopCount = loopCount;
     this.rate = (double) INITIAL_RATE_PER_LOOP * loopCount;
