@@ -44,6 +44,9 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
    */
   private static final Threshold BUSY_SCHEDULING = new Threshold(4, 40_000);
 
+  /** A node's own threads do not cause this delay, however busy the site is. */
+  private static final Threshold STARVATION = new Threshold(20, 250_000);
+
   /** Returns the resource that is slow for a reason other than load, if any. */
   SlowResource findSlowResource() {
     if (lacksRemoteLinks()) {
@@ -57,6 +60,9 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
       return SlowResource.SLOW_RESOURCE_CPU;
     }
 
+    if (isHigh(NodePerformance::getSchedulingDelayMicros, STARVATION)) {
+      return SlowResource.SLOW_RESOURCE_CPU;
+    }
     if (isHigh(NodePerformance::getSchedulingDelayMicros, EVICTION)) {
       boolean isSevere = isHigh(NodePerformance::getSchedulingDelayMicros, BUSY_SCHEDULING);
       return utilization < (isSevere ? FULL_UTILIZATION : BUSY_UTILIZATION)

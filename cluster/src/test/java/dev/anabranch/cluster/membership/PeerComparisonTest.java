@@ -6,7 +6,6 @@ import dev.anabranch.protocol.membership.NodePerformance;
 import dev.anabranch.protocol.membership.SlowResource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerComparisonTest {
   private static final NodePerformance NORMAL =
@@ -84,9 +83,6 @@ class PeerComparisonTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No scheduling delay counts while the peers are 90% busy",
-      withExceptions = AssertionError.class)
   void starvedNodeOnOvercommittedProcessorsIsSlow() {
     NodePerformance peer = NORMAL.toBuilder().setUtilization(1).setForeignUtilization(0.55).build();
     NodePerformance starved =
