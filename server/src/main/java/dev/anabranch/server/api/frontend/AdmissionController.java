@@ -82,7 +82,7 @@ final class AdmissionController {
         method.isLongPoll() ? MAX_LONG_POLL_BYTES : priority.getShare(MAX_REQUEST_BYTES));
     if (priority == CallPriority.START) {
       checkDiskSpace();
-      overloadDetector.checkStart(namespace.getId(), expectedQueues);
+      overloadDetector.checkStart(key, expectedQueues);
     }
     if (method.wakesWorkflow()) {
       checkDiskSpace();

@@ -1,5 +1,6 @@
 package dev.anabranch.server.api.frontend;
 
+import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
@@ -42,6 +43,7 @@ final class OverloadDetector {
   private final DoubleSupplier writePressure;
   private final ResultDelay resultDelay;
   private final NamespaceShares shares;
+  private final RefusedStarts refusedStarts = new RefusedStarts();
   private final Map<String, NamespaceState> statesByNamespaceId = new ConcurrentHashMap<>();
 
   /**
@@ -87,15 +89,19 @@ final class OverloadDetector {
   }
 
   /** Throws {@code RESOURCE_EXHAUSTED} if a start on {@code queues} is to be refused. */
-  void checkStart(String namespaceId, List<QueueKey> queues) {
+  void checkStart(WorkflowKey key, List<QueueKey> queues) {
     checkWritePressure();
     long nowNanos = clock.getMonotonicNanos();
     double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
-    double delayMillis = Math.max(waitMillis, getCausedDelayMillis(namespaceId, nowNanos));
+    double delayMillis = Math.max(waitMillis, getCausedDelayMillis(key.namespaceId(), nowNanos));
     if (delayMillis > MIN_REFUSAL_WAIT_MILLIS
         && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)
-        && !getState(namespaceId).takeGuaranteedStart(nowNanos)) {
-      throw createRefusal("New workflows", delayMillis);
+) {
+      long waitNanos = refusedStarts.recordAttempt(key, nowNanos);
+      if (!getState(key.namespaceId()).takeGuaranteedStart(waitNanos, nowNanos)) {
+        throw createRefusal("New workflows", delayMillis);
+      }
+      refusedStarts.removeStart(key);
     }
   }
 
@@ -144,9 +150,17 @@ final class OverloadDetector {
   private static final class NamespaceState {
     private static final int MAX_SIGNAL_CREDIT = 100 * SIGNALS_PER_GUARANTEED_START;
 
+    /** Unused guaranteed starts accumulate for this time, so none is lost by the reservation. */
+    private static final long LONGEST_WAIT_EXPIRY_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final AdaptiveRateLimit signalLimit;
     private final TokenBucket guaranteedStarts;
     private int signalCredit;
+
+    /** The longest recent wait of a refused start, which counts until {@link #longestWaitEndNanos}. */
+    private long longestWaitNanos;
+
+    private long longestWaitEndNanos;
 
     NamespaceState(long nowNanos) {
       signalLimit = new AdaptiveRateLimit(nowNanos);
@@ -157,7 +171,15 @@ final class OverloadDetector {
       signalCredit = Math.min(signalCredit + 1, MAX_SIGNAL_CREDIT);
     }
 
-    synchronized boolean takeGuaranteedStart(long nowNanos) {
+    /** Returns false for a start that has waited less than half as long as another. */
+    synchronized boolean takeGuaranteedStart(long waitNanos, long nowNanos) {
+      if (waitNanos >= longestWaitNanos || nowNanos - longestWaitEndNanos >= 0) {
+        longestWaitNanos = waitNanos;
+        longestWaitEndNanos = nowNanos + LONGEST_WAIT_EXPIRY_NANOS;
+      }
+      if (2 * waitNanos < longestWaitNanos) {
+        return false;
+      }
       if (signalCredit < SIGNALS_PER_GUARANTEED_START) {
         return guaranteedStarts.takeTokens(1, nowNanos) == 1;
       }

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionControllerTest {
   private static final NamespaceRecord FREIGHT = createNamespace("freight").build();
@@ -194,9 +193,6 @@ class AdmissionControllerTest {
 
   /** 100 clients repeat a start every second, beside 400 starts per second that nobody repeats. */
   @Test
-  @ExpectedToFail(
-      value = "A repeated start has the same chance as a new one, however long it has waited",
-      withExceptions = AssertionError.class)
   void repeatedStartsAreAdmittedWithinAMinuteOfOverload() {
     backlogWaitMillis = OverloadDetector.FULL_REFUSAL_WAIT_MILLIS;
     int clientCount = 100;
