@@ -1,5 +1,6 @@
 package dev.anabranch.testkit.bench;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.grpc.CallOptions;
@@ -80,14 +81,20 @@ final class SiteSwitch implements AutoCloseable {
       super(call);
     }
 
+    /** Release 0.3.0 answers {@code NOT_FOUND}. */
+    private static boolean isStranded(Status status) {
+      return status.getCode() == Status.Code.NOT_FOUND
+          || (status.getCode() == Status.Code.UNAVAILABLE
+              && Strings.nullToEmpty(status.getDescription()).contains("its start can still arrive"));
+    }
+
     @Override
     public void start(Listener<R> listener, Metadata headers) {
       super.start(
           new SimpleForwardingClientCallListener<>(listener) {
             @Override
             public void onClose(Status status, Metadata trailers) {
-              boolean isStranded = status.getCode() == Status.Code.NOT_FOUND;
-              super.onClose(isStranded ? Status.RESOURCE_EXHAUSTED : status, trailers);
+                            super.onClose(isStranded(status) ? Status.RESOURCE_EXHAUSTED : status, trailers);
             }
           },
           headers);
