@@ -14,6 +14,12 @@ final class LagTracker {
   /** A shorter lag says nothing about the capacity of the link. */
   private static final long MIN_BACKLOG_MILLIS = 500;
 
+  /**
+   * For this time after a backlog, the rate is the capacity of the link at any lag. Held tasks
+   * resume in a burst, which can write many seconds of that capacity before its first entry is old.
+   */
+  private static final long BACKLOG_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final double RATE_TIME_CONSTANT_MILLIS = 3_000;
   private static final double MIN_BYTES_PER_MILLISECOND = 1;
 
@@ -24,11 +30,13 @@ final class LagTracker {
   private Watermark position;
   private double bytesPerMillisecond;
   private long rateNanos;
+  private long backlogEndNanos;
 
   LagTracker(ReplicationSession session, OriginLog log, String site) {
     this.session = session;
     this.log = log;
     this.rateNanos = session.getMonotonicNanos();
+    this.backlogEndNanos = rateNanos;
     this.commitTimes = new CommitTimes(log.getCommitted().getSequence());
     this.storedProgress =
         log.getDescriptor().getPeerProgressList().stream()
@@ -89,7 +97,10 @@ final class LagTracker {
    */
   long estimateNextLagMillis() {
     long lagMillis = getLagMillis();
-    if (lagMillis < MIN_BACKLOG_MILLIS) {
+    long nowNanos = session.getMonotonicNanos();
+    if (lagMillis >= MIN_BACKLOG_MILLIS) {
+      backlogEndNanos = nowNanos + BACKLOG_EXPIRY_NANOS;
+    } else if (nowNanos - backlogEndNanos >= 0) {
       return lagMillis;
     }
     long backlogBytes = log.getCommitted().getByteCount() - position.getByteCount();
