@@ -85,7 +85,8 @@ final class SiteSwitch implements AutoCloseable {
     private static boolean isStranded(Status status) {
       return status.getCode() == Status.Code.NOT_FOUND
           || (status.getCode() == Status.Code.UNAVAILABLE
-              && Strings.nullToEmpty(status.getDescription()).contains("its start can still arrive"));
+              && Strings.nullToEmpty(status.getDescription())
+                  .contains("its start can still arrive"));
     }
 
     @Override
@@ -94,7 +95,7 @@ final class SiteSwitch implements AutoCloseable {
           new SimpleForwardingClientCallListener<>(listener) {
             @Override
             public void onClose(Status status, Metadata trailers) {
-                            super.onClose(isStranded(status) ? Status.RESOURCE_EXHAUSTED : status, trailers);
+              super.onClose(isStranded(status) ? Status.RESOURCE_EXHAUSTED : status, trailers);
             }
           },
           headers);

@@ -1,11 +1,11 @@
 package dev.anabranch.server.api.frontend;
 
-import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.matching.TokenBucket;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
 import java.util.List;
@@ -95,8 +95,7 @@ final class OverloadDetector {
     double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
     double delayMillis = Math.max(waitMillis, getCausedDelayMillis(key.namespaceId(), nowNanos));
     if (delayMillis > MIN_REFUSAL_WAIT_MILLIS
-        && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)
-) {
+        && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)) {
       long waitNanos = refusedStarts.recordAttempt(key, nowNanos);
       if (!getState(key.namespaceId()).takeGuaranteedStart(waitNanos, nowNanos)) {
         throw createRefusal("New workflows", delayMillis);
@@ -157,7 +156,9 @@ final class OverloadDetector {
     private final TokenBucket guaranteedStarts;
     private int signalCredit;
 
-    /** The longest recent wait of a refused start, which counts until {@link #longestWaitEndNanos}. */
+    /**
+     * The longest recent wait of a refused start, which counts until {@link #longestWaitEndNanos}.
+     */
     private long longestWaitNanos;
 
     private long longestWaitEndNanos;

@@ -80,7 +80,7 @@ public final class Matcher {
             router,
             selector,
             new OverdueQueues(runtime.getClock()),
- new BacklogPacer(runtime.getClock(), runtime.getDataLoops().size()));
+            new BacklogPacer(runtime.getClock(), runtime.getDataLoops().size()));
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
     leaderClient = new LeaderClient(context, backlogWaits);
     rendezvous = new Rendezvous(context);
@@ -180,8 +180,8 @@ public final class Matcher {
   }
 
   public BacklogPacer getBacklogPacer() {
- return context.backlogPacer();
- }
+    return context.backlogPacer();
+  }
 
   public BacklogWaits getBacklogWaits() {
     return backlogWaits;

@@ -26,7 +26,7 @@ record MatchingContext(
     GroupRouter router,
     RendezvousSelector selector,
     OverdueQueues overdueQueues,
- BacklogPacer backlogPacer) {
+    BacklogPacer backlogPacer) {
   /**
    * Nodes at their peak throughput measured 65 to 95%, because their threads wait for each other.
    */

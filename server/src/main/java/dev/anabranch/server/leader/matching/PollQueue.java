@@ -379,7 +379,8 @@ final class PollQueue {
         context
             .transport()
             .call(source, MatchingMethods.FETCH_TASKS, sentRequest, MatchingMethods.CALL_TIMEOUT)
-.thenCompose(batch -> context.backlogPacer().delayBatch(key, batch, context.getLoop(key)))
+            .thenCompose(
+                batch -> context.backlogPacer().delayBatch(key, batch, context.getLoop(key)))
             .exceptionally(
                 failure -> {
                   context.getLoop(key).schedule(FETCH_RETRY_DELAY, this::fetchFromPrimaryNode);

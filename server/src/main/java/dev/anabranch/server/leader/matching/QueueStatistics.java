@@ -47,14 +47,14 @@ final class QueueStatistics {
       new ConcurrentSkipListMap<>();
 
   QueueStatistics(NodeClock clock, BacklogPacer pacer) {
- this.pacer = pacer;
+    this.pacer = pacer;
     this.clock = clock;
     this.originNanos = clock.getMonotonicNanos();
   }
 
   /** {@code source} is the queue of a {@link BacklogRow}. {@code increment} can be negative. */
   void addRows(QueueKey source, RowGroup group, long increment) {
- pacer.recordRowChange(source, increment > 0);
+    pacer.recordRowChange(source, increment > 0);
     rowCounts.compute(
         source.removeVersion(),
         (_, previous) -> {

@@ -1,13 +1,13 @@
 package dev.anabranch.server.leader.workflow;
 
-import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.server.leader.matching.QueueKey;
-import dev.anabranch.server.partition.WorkflowTransaction;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.server.leader.matching.QueueKey;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -49,7 +49,7 @@ final class IntakeCheck {
 
   /** A retry that stores nothing is never refused. An update has waited for a current standby. */
   void checkAfterHandler(WorkflowTransaction update) {
- Decision decision = update.getDecision();
+    Decision decision = update.getDecision();
     if (method.kind() != CallKind.CLIENT_WRITE || !decision.hasRecords()) {
       return;
     }
@@ -63,7 +63,9 @@ final class IntakeCheck {
     String queueName = decision.getRun().getStart().getTaskQueue().getName();
     if (wakesWorkflow || method.isStart()) {
       QueueKey queue = QueueKey.forWorkflowTasks(call.getNamespaceId(), queueName);
-      Futures.runOnSuccess(update.getCommit(), () -> leader.matcher().getBacklogPacer().recordWrite(queue, arrivalNanos));
+      Futures.runOnSuccess(
+          update.getCommit(),
+          () -> leader.matcher().getBacklogPacer().recordWrite(queue, arrivalNanos));
     }
     if (wakesWorkflow) {
       leader.matcher().getBacklogWaits().recordSignal(call.getNamespaceId(), queueName);

@@ -208,7 +208,10 @@ final class TaskStarter {
     QueueId queue = poller.getQueue();
     Decision decision = update.getDecision();
     String workflowQueueName = decision.getRun().getStart().getTaskQueue().getName();
-    matcher.getBacklogPacer().recordTaskStart(QueueKey.forWorkflowTasks(queue.getNamespaceId(), workflowQueueName), hint);
+    matcher
+        .getBacklogPacer()
+        .recordTaskStart(
+            QueueKey.forWorkflowTasks(queue.getNamespaceId(), workflowQueueName), hint);
     PendingActivity activity =
         Activities.findActivity(decision.getRun(), hint.getScheduledEventId());
     DispatchableTask task =

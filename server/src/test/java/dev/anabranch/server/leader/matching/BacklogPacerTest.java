@@ -81,7 +81,9 @@ class BacklogPacerTest {
   /** Returns the delay of the batch in nanoseconds. */
   private long startBatch(Duration age) {
     TaskHint hint =
-        TaskHint.newBuilder().setReadyTimeMillis(clock.getWallClockMillis() - age.toMillis()).build();
+        TaskHint.newBuilder()
+            .setReadyTimeMillis(clock.getWallClockMillis() - age.toMillis())
+            .build();
     TaskBatch batch =
         TaskBatch.newBuilder()
             .addAllHints(Collections.nCopies(BacklogPacer.PACED_FETCH_COUNT, hint))
