@@ -71,6 +71,12 @@ final class DiskCache {
 
   private record Write(EncodedWorkflow workflow, ByteString value, Slot slot, int unchangedBytes) {}
 
+  private record Read(WorkflowEntry entry, int eventBytes) {
+    static Read parseWorkflow(EncodedWorkflow workflow) {
+      return new Read(workflow.createEntry(), workflow.earlierEvents().size());
+    }
+  }
+
   DiskCache(LeaderSession session, PartitionContext context) {
     this.session = session;
     this.context = context;
@@ -104,11 +110,13 @@ final class DiskCache {
     if (slot == null) {
       return null;
     }
-    CompletableFuture<Optional<EncodedWorkflow>> read =
+    CompletableFuture<Optional<Read>> read =
         write != null
-            ? CompletableFuture.completedFuture(Optional.of(write.workflow))
+            ? CompletableFuture.completedFuture(write.workflow)
+                .thenApply(Read::parseWorkflow)
+                .thenApply(Optional::of)
             : CompletableFuture.supplyAsync(() -> readWorkflow(key, slot), getExecutor());
-    return read.thenApplyAsync(workflow -> finishRead(slot, workflow), session.getLoop());
+    return read.thenApplyAsync(result -> finishRead(slot, result), session.getLoop());
   }
 
   /** Forgets a workflow that is about to be loaded from the store. */
@@ -157,26 +165,25 @@ final class DiskCache {
     return bits == NO_SLOT ? null : Slot.decode(bits);
   }
 
-  private Optional<EncodedWorkflow> readWorkflow(WorkflowKey key, Slot slot) {
+  private Optional<Read> readWorkflow(WorkflowKey key, Slot slot) {
     try {
-      return EncodedWorkflow.decode(key, file.readValue(slot));
+      return EncodedWorkflow.decode(key, file.readValue(slot)).map(Read::parseWorkflow);
     } catch (IOException | RuntimeException exception) {
       logFailure("read", exception);
       return Optional.empty();
     }
   }
 
-  private Optional<WorkflowEntry> finishRead(Slot slot, Optional<EncodedWorkflow> workflow) {
-    if (workflow.isEmpty()) {
+  private Optional<WorkflowEntry> finishRead(Slot slot, Optional<Read> read) {
+    if (read.isEmpty()) {
       file.freeSlot(slot);
       return Optional.empty();
     }
-    WorkflowEntry entry = workflow.get().createEntry();
+    WorkflowEntry entry = read.get().entry();
     String runId = entry.getState().getRun().getRunId();
     retainedSlots.put(
         entry.getKey(),
-        new RetainedSlot(
-            slot, runId, entry.getState().getTipId(), workflow.get().earlierEvents().size()));
+        new RetainedSlot(slot, runId, entry.getState().getTipId(), read.get().eventBytes()));
     context.getMetrics().diskCacheHits().increment();
     return Optional.of(entry);
   }
