@@ -20,7 +20,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +56,8 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
   }
 
   @Override
-  public <Q extends MessageLite, R extends MessageLite> void register(
-      PeerMethod<Q, R> method, BiFunction<L, Q, CompletableFuture<R>> handler) {
+  public <Q extends MessageLite, R extends MessageLite> void registerFactory(
+      PeerMethod<Q, R> method, Function<Q, Function<L, CompletableFuture<R>>> handlerFactory) {
     transport.registerWithKey(
         method,
         (_, routingKey, request) -> {
@@ -69,8 +68,8 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
                 WireNames.describeGroup(group) + " has no method " + method.name());
           }
           callCount.increment();
-          Invocation<L, Q, R> invocation =
-              new Invocation<>(handler, request, new CompletableFuture<>());
+          Invocation<L, R> invocation =
+              new Invocation<>(handlerFactory.apply(request), new CompletableFuture<>());
           replicaHost.getLoop(group).execute(() -> dispatchRequest(group, invocation));
           return invocation.result();
         });
@@ -106,7 +105,7 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
     }
   }
 
-  private void dispatchRequest(GroupId group, Invocation<L, ?, ?> invocation) {
+  private void dispatchRequest(GroupId group, Invocation<L, ?> invocation) {
     HostedLeader hosted = leadersByGroup.get(group);
     if (hosted == null) {
       invocation.refuseCall();
@@ -117,7 +116,7 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
 
   private final class HostedLeader {
     private final LeaderSession session;
-    private final Queue<Invocation<L, ?, ?>> waitingRequests = new ArrayDeque<>();
+    private final Queue<Invocation<L, ?>> waitingRequests = new ArrayDeque<>();
     private @Nullable L leader;
     private boolean closed;
     private volatile boolean isSuperseded;
@@ -126,7 +125,7 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
       this.session = session;
     }
 
-    void dispatchRequest(Invocation<L, ?, ?> invocation) {
+    void dispatchRequest(Invocation<L, ?> invocation) {
       if (closed || isSuperseded || !session.isOpen()) {
         invocation.refuseCall();
       } else if (leader != null) {
@@ -174,13 +173,13 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
     }
   }
 
-  private record Invocation<L, Q, R>(
-      BiFunction<L, Q, CompletableFuture<R>> handler, Q request, CompletableFuture<R> result) {
+  private record Invocation<L, R>(
+      Function<L, CompletableFuture<R>> handler, CompletableFuture<R> result) {
 
     /** The transport logs an unexpected exception. One bad request must not halt every leader. */
     void runHandler(L leader) {
       try {
-        Futures.forwardResult(handler.apply(leader, request), result);
+        Futures.forwardResult(handler.apply(leader), result);
       } catch (RuntimeException e) {
         result.completeExceptionally(e);
       }

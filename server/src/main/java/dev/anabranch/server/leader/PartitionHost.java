@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Opens a {@link PartitionLeader} for each partition session of a node. */
@@ -63,11 +62,14 @@ public final class PartitionHost {
     return new LeaderEndpoint<>() {
       @Override
       @SuppressWarnings("unchecked") // The factory at serviceIndex returns an S.
-      public <Q extends MessageLite, R extends MessageLite> void register(
-          PeerMethod<Q, R> method, BiFunction<S, Q, CompletableFuture<R>> handler) {
-        endpoint.register(
+      public <Q extends MessageLite, R extends MessageLite> void registerFactory(
+          PeerMethod<Q, R> method, Function<Q, Function<S, CompletableFuture<R>>> handlerFactory) {
+        endpoint.registerFactory(
             method,
-            (leader, request) -> handler.apply((S) leader.getService(serviceIndex), request));
+            request -> {
+              Function<S, CompletableFuture<R>> handler = handlerFactory.apply(request);
+              return leader -> handler.apply((S) leader.getService(serviceIndex));
+            });
       }
     };
   }

@@ -26,6 +26,7 @@ import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.PollClaim;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.workflow.CallKind;
+import dev.anabranch.server.leader.workflow.LocalRequests;
 import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.leader.workflow.WorkflowMethods;
 import dev.anabranch.server.namespace.NamespaceAuthority;
@@ -247,7 +248,11 @@ public final class WorkflowRouter {
     Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
     boolean claimsPolls =
         canClaimPolls && matcher.canClaimPolls(key) && byteCount <= MAX_CLAIMING_REQUEST_BYTES;
-    Futures.logUnexpectedFailure(call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
+    Futures.logUnexpectedFailure(
+        LocalRequests.runWithRequest(
+            request,
+            requestBytes,
+            () -> call.sendAttempt(claimsPolls ? expectedQueues : List.of())));
     return call.result.thenApply(WorkflowReply::getResponse);
   }
 

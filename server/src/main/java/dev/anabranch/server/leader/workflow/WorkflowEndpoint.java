@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader.workflow;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -85,11 +86,9 @@ public final class WorkflowEndpoint {
   /** Serves {@code method}. The handler runs on the partition's loop. Call it before the start. */
   public <Q extends Message, R extends Message> void register(
       WorkflowMethod<Q, R> method, BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
-    endpoint.register(
-        method.peerMethod(),
-        (leader, envelope) ->
-            admitCall(
-                leader, method, envelope, () -> serveCall(leader, method, envelope, handler)));
+    endpoint.registerFactory(method.peerMethod(), envelope -> {
+Message localRequest = LocalRequests.findRequest(envelope.getRequest());
+return leader -> admitCall(leader, method, envelope, () -> serveCall(leader, method, envelope, localRequest, handler)); });
   }
 
   private CompletableFuture<WorkflowReply> admitCall(
@@ -126,9 +125,7 @@ public final class WorkflowEndpoint {
   private <Q extends Message, R extends Message> CompletableFuture<WorkflowReply> serveCall(
       WorkflowLeader leader,
       WorkflowMethod<Q, R> method,
-      WorkflowCall envelope,
-      BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
-    Q request = method.parseRequest(envelope);
+      WorkflowCall envelope, @Nullable Message localRequest, BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) { Q request = method.parseRequest(envelope, localRequest);
     RequestPolicy policy = method.policySelector().apply(request);
     boolean canTargetBeStranded = policy.canTargetBeStranded();
     boolean isWrite = method.kind() == CallKind.CLIENT_WRITE;

@@ -24,6 +24,7 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call that the leader of one workflow's partition serves. A node repeats it after an unknown
@@ -152,8 +153,10 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
   }
 
   /** Throws {@code INVALID_ARGUMENT} if the request would write to a run of the server. */
-  public Q parseRequest(WorkflowCall call) {
-    Q request = parseMessage(requestParser, call.getRequest());
+  @SuppressWarnings("unchecked") // The router sends only requests of the method's type.
+  Q parseRequest(WorkflowCall call, @Nullable Message localRequest) {
+    Q request =
+        localRequest != null ? (Q) localRequest : parseMessage(requestParser, call.getRequest());
     SystemRunGuard.checkRequest(call.getWorkflowId(), request);
     return request;
   }
