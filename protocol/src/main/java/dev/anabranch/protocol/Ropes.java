@@ -30,11 +30,16 @@ public final class Ropes {
             .toByteString();
     for (Map.Entry<Integer, UnknownFieldSet.Field> field : unknownFields.asMap().entrySet()) {
       for (ByteString value : field.getValue().getLengthDelimitedList()) {
-        rope = rope.concat(encodeHeader(field.getKey(), value.size())).concat(value);
+        rope = appendField(rope, field.getKey(), value);
       }
     }
     // A shorter rope lacks unknown fields of other wire types.
     return rope.size() == message.getSerializedSize() ? rope : message.toByteString();
+  }
+
+  /** Returns the serialized {@code message} with one more length-delimited field. */
+  public static ByteString appendField(ByteString message, int fieldNumber, ByteString value) {
+    return message.concat(encodeHeader(fieldNumber, value.size())).concat(value);
   }
 
   private static ByteString encodeHeader(int fieldNumber, int valueBytes) {

@@ -2,7 +2,6 @@ package dev.anabranch.server.leader.matching;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Message;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.Times;
@@ -23,19 +22,27 @@ public final class StartedTasks {
   private StartedTasks() {}
 
   public static StartedTask forActivity(String claimId, PollActivityTaskQueueResponse response) {
-    return createTask(claimId, TaskKind.TASK_KIND_ACTIVITY, response.getTaskToken(), response);
+    return createTask(
+        claimId, TaskKind.TASK_KIND_ACTIVITY, response.getTaskToken(), response.toByteString());
   }
 
   /** {@code response} holds a workflow task or a query task. */
   public static StartedTask forWorkflow(String claimId, PollWorkflowTaskQueueResponse response) {
     TaskKind kind = response.hasQuery() ? TaskKind.TASK_KIND_QUERY : TaskKind.TASK_KIND_WORKFLOW;
-    return createTask(claimId, kind, response.getTaskToken(), response);
+    return createTask(claimId, kind, response.getTaskToken(), Ropes.serializeMessage(response));
+  }
+
+  public static StartedTask forSerializedWorkflowTask(
+      String claimId, ByteString token, ByteString response) {
+    return createTask(claimId, TaskKind.TASK_KIND_WORKFLOW, token, response);
   }
 
   /** {@code response} has no token and no events: the node of the poll adds them. */
   public static StartedTask forEviction(
       String claimId, String epoch, PollWorkflowTaskQueueResponse response) {
-    return createTask(claimId, TaskKind.TASK_KIND_EVICTION, ByteString.EMPTY, response).toBuilder()
+    return createTask(
+            claimId, TaskKind.TASK_KIND_EVICTION, ByteString.EMPTY, response.toByteString())
+        .toBuilder()
         .setEvictionEpoch(epoch)
         .build();
   }
@@ -68,12 +75,12 @@ public final class StartedTasks {
   }
 
   private static StartedTask createTask(
-      String claimId, TaskKind kind, ByteString token, Message response) {
+      String claimId, TaskKind kind, ByteString token, ByteString response) {
     return StartedTask.newBuilder()
         .setClaimId(claimId)
         .setKind(kind)
         .setTaskToken(token)
-        .setResponse(Ropes.serializeMessage(response))
+        .setResponse(response)
         .build();
   }
 

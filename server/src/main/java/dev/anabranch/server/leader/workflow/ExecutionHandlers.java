@@ -101,7 +101,11 @@ final class ExecutionHandlers {
                 update, request.getIdentity(), request.getRequestId(), /* isSticky= */ false)
             : starter.findWorkflowTask(update, request.getRequestId());
     return firstTask.thenApply(
-        task -> task.map(response::setEagerWorkflowTask).orElse(response).build());
+        task ->
+            task.map(WorkflowTaskResponse::toMessage)
+                .map(response::setEagerWorkflowTask)
+                .orElse(response)
+                .build());
   }
 
   private static CompletableFuture<SignalWorkflowExecutionResponse> signalWorkflow(

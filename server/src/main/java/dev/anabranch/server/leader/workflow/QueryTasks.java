@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.TokenCodec;
 import dev.anabranch.engine.task.StartedWorkflowTask;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.partition.HistoryReader;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
@@ -21,6 +23,7 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -128,5 +131,15 @@ final class QueryTasks {
         GetWorkflowExecutionHistoryRequest.newBuilder()
             .setExecution(Runs.toExecution(key.workflowId(), run.getRunId()));
     return reader.readHistory(key.namespaceId(), request.build(), Duration.ZERO);
+  }
+
+  /** Returns the workflow task {@code task} with {@code queries}, which its token then declares. */
+  static PollWorkflowTaskQueueResponse addQueries(
+      PollWorkflowTaskQueueResponse task, Map<String, WorkflowQuery> queries) {
+    TaskToken token = TaskTokens.parseToken(task.getTaskToken());
+    return task.toBuilder()
+        .putAllQueries(queries)
+        .setTaskToken(TokenCodec.encodeToken(token.toBuilder().setCarriesQueries(true).build()))
+        .build();
   }
 }

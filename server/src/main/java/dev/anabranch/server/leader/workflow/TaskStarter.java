@@ -11,8 +11,6 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.engine.state.Runs;
-import dev.anabranch.engine.state.TaskTokens;
-import dev.anabranch.engine.state.TokenCodec;
 import dev.anabranch.engine.task.StartedWorkflowTask;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.versioning.VersionRouter;
@@ -23,7 +21,6 @@ import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
-import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.leader.matching.AttemptSlots;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.PollClaim;
@@ -251,7 +248,7 @@ final class TaskStarter {
   /**
    * Starts the scheduled workflow task. Only a worker that has the run cached is {@code isSticky}.
    */
-  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startWorkflowTask(
+  CompletableFuture<Optional<WorkflowTaskResponse>> startWorkflowTask(
       WorkflowTransaction update, String identity, String requestId, boolean isSticky) {
     return WorkflowTaskHandler.startTask(update.getDecision(), identity, requestId, isSticky)
         .map(task -> buildWorkflowTask(update, task, listCarriedQueries(update.getKey(), task)))
@@ -269,7 +266,7 @@ final class TaskStarter {
   }
 
   /** Starts the task that answers a heartbeat of its worker's previous task. */
-  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startHeartbeatTask(
+  CompletableFuture<Optional<WorkflowTaskResponse>> startHeartbeatTask(
       WorkflowTransaction update, String identity, String requestId) {
     return WorkflowTaskHandler.startTask(
             update.getDecision(), identity, requestId, /* fromStickyQueue= */ true)
@@ -283,7 +280,7 @@ final class TaskStarter {
   }
 
   /** Like {@link #findWorkflowTask}, for a task of {@link #startHeartbeatTask}. */
-  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> findHeartbeatTask(
+  CompletableFuture<Optional<WorkflowTaskResponse>> findHeartbeatTask(
       WorkflowTransaction update, String requestId) {
     return hasWorkflowTask(update.getDecision(), requestId)
         ? buildWorkflowTask(update, describeHeartbeatTask(update), Map.of())
@@ -299,7 +296,7 @@ final class TaskStarter {
    * Returns the running workflow task again if it was started under {@code requestId}. It carries
    * no queries, because it lacks the signals that were acknowledged since its start.
    */
-  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> findWorkflowTask(
+  CompletableFuture<Optional<WorkflowTaskResponse>> findWorkflowTask(
       WorkflowTransaction update, String requestId) {
     Decision decision = update.getDecision();
     if (!hasWorkflowTask(decision, requestId)) {
@@ -441,25 +438,20 @@ final class TaskStarter {
   }
 
   static CompletableFuture<StartedTask> wrapWorkflowTask(
-      String claimId, CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> task) {
+      String claimId, CompletableFuture<Optional<WorkflowTaskResponse>> task) {
     return task.thenApply(
         response ->
-            response.isPresent()
-                ? StartedTasks.forWorkflow(claimId, response.get())
-                : StartedTasks.NONE);
+            response.isPresent() ? response.get().toStartedTask(claimId) : StartedTasks.NONE);
   }
 
-  private CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> buildWorkflowTask(
+  private CompletableFuture<Optional<WorkflowTaskResponse>> buildWorkflowTask(
       WorkflowTransaction update,
       StartedWorkflowTask task,
       Map<String, WorkflowQuery> waitingQueries) {
-    PollWorkflowTaskQueueResponse.Builder response =
-        task.response().toBuilder().putAllQueries(waitingQueries);
-    if (!waitingQueries.isEmpty()) {
-      TaskToken token = TaskTokens.parseToken(response.getTaskToken());
-      response.setTaskToken(
-          TokenCodec.encodeToken(token.toBuilder().setCarriesQueries(true).build()));
-    }
+    PollWorkflowTaskQueueResponse response =
+        waitingQueries.isEmpty()
+            ? task.response()
+            : QueryTasks.addQueries(task.response(), waitingQueries);
     return update
         .getCommit()
         .thenCompose(
@@ -471,6 +463,6 @@ final class TaskStarter {
                         task.firstEventId(),
                         task.lastStoredEventId(),
                         task.transientEvents()))
-        .thenApply(page -> Optional.of(page.buildTask(response)));
+        .thenApply(page -> Optional.of(new WorkflowTaskResponse(response, page)));
   }
 }

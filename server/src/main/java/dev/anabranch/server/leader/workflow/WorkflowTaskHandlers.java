@@ -24,7 +24,6 @@ import dev.anabranch.server.partition.PendingInputDrainer;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -232,9 +231,8 @@ final class WorkflowTaskHandlers {
   }
 
   private static RespondWorkflowTaskCompletedResponse addWorkflowTask(
-      RespondWorkflowTaskCompletedResponse.Builder response,
-      Optional<PollWorkflowTaskQueueResponse> task) {
-    task.ifPresent(response::setWorkflowTask);
+      RespondWorkflowTaskCompletedResponse.Builder response, Optional<WorkflowTaskResponse> task) {
+    task.map(WorkflowTaskResponse::toMessage).ifPresent(response::setWorkflowTask);
     return response.build();
   }
 
