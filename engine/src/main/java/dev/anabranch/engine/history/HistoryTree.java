@@ -203,7 +203,8 @@ public final class HistoryTree {
   }
 
   private @Nullable HistorySegment findSegment(long failoverVersion) {
-    for (HistorySegment segment : segments.reverse()) {
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      HistorySegment segment = segments.get(index);
       if (segment.getFailoverVersion() == failoverVersion) {
         return segment;
       }

@@ -2,6 +2,7 @@ package dev.anabranch.engine.index;
 
 import dev.anabranch.engine.child.DetachedChildren;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -58,7 +59,7 @@ public final class RequestRows {
   public static InputOccurrence createOccurrence(Transition transition, WorkflowInput input) {
     boolean isCopy = !input.getReceipt().getOriginId().equals(transition.getId());
     boolean isReset =
-        transition.getRecordsList().stream().anyMatch(TransitionRecord::hasInheritedEvent);
+        Runs.findIndex(transition.getRecordsList(), TransitionRecord::hasInheritedEvent) >= 0;
     // A signal is accepted only if its branch lacks it, and each version writes one chain.
     boolean isUnique =
         !isCopy && !isReset && input.getEvent().hasWorkflowExecutionSignaledEventAttributes();

@@ -100,11 +100,13 @@ public final class SignalHandler {
   /** Returns whether {@code run} has received as many signals as the limit allows. */
   public static boolean isAtSignalLimit(RunState run, WorkflowLimits limits) {
 
-    long bufferedCount =
-        run.getBufferedEventsList().stream()
-            .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
-            .count();
-    return run.getSignalCount() + bufferedCount >= limits.raiseForRun(run).maxSignalCount();
+    int signalCount = run.getSignalCount();
+    for (HistoryEvent event : run.getBufferedEventsList()) {
+      if (event.hasWorkflowExecutionSignaledEventAttributes()) {
+        signalCount++;
+      }
+    }
+    return signalCount >= limits.raiseForRun(run).maxSignalCount();
   }
 
   /** Throws a retryable error while the run retries a close, so that signals cannot starve it. */

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputReceipt;
 import io.temporal.api.update.v1.Request;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The permanent IDs of inputs (R7). A prefix keeps the kinds of input apart. */
@@ -29,6 +30,15 @@ public final class InputIds {
   private static final String EQUAL_UPDATES_PREFIX = "equal/";
   private static final String DETACHED_CHILDREN_PREFIX = "detached/";
 
+  private static final Set<String> CHAIN_REQUEST_PREFIXES =
+      Set.of(
+          UPDATE_PREFIX,
+          CANCEL_PREFIX,
+          TERMINATION_PREFIX,
+          OVERRIDE_PREFIX,
+          SCHEDULE_EDIT_PREFIX,
+          BATCH_STOP_PREFIX);
+
   private InputIds() {}
 
   /** Returns false for the keys of the request table that name no input. */
@@ -46,14 +56,7 @@ public final class InputIds {
    * override, change of a schedule or stop of a batch operation.
    */
   public static boolean isChainRequest(String inputId) {
-    return Stream.of(
-            UPDATE_PREFIX,
-            CANCEL_PREFIX,
-            TERMINATION_PREFIX,
-            OVERRIDE_PREFIX,
-            SCHEDULE_EDIT_PREFIX,
-            BATCH_STOP_PREFIX)
-        .anyMatch(inputId::startsWith);
+    return CHAIN_REQUEST_PREFIXES.contains(inputId.substring(0, inputId.indexOf('/') + 1));
   }
 
   public static boolean isSignalOrMessage(String inputId) {

@@ -8,10 +8,10 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.taskqueue.v1.TaskQueue;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Predicates and lookups on the state of a run. */
@@ -19,17 +19,26 @@ public final class Runs {
   /** The identity in events that no client or worker causes. */
   public static final String SERVER_IDENTITY = "history-service";
 
-  private static final Pattern RUN_ID =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private static final String UUID_LAYOUT = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
 
   private Runs() {}
 
   /** Throws {@code INVALID_ARGUMENT} unless {@code runId} is empty or a UUID. */
   public static void checkRunId(String runId) {
-    if (!runId.isEmpty() && !RUN_ID.matcher(runId).matches()) {
+    if (!runId.isEmpty() && !isUuid(runId)) {
       // Tools compare the whole message with Temporal's.
       throw Errors.createInvalidArgument("Invalid RunId.");
     }
+  }
+
+  private static boolean isUuid(String text) {
+    boolean isValid = text.length() == UUID_LAYOUT.length();
+    for (int index = 0; isValid && index < text.length(); index++) {
+      char character = text.charAt(index);
+      isValid =
+          UUID_LAYOUT.charAt(index) == '-' ? character == '-' : HexFormat.isHexDigit(character);
+    }
+    return isValid;
   }
 
   public static boolean isOpen(RunStateOrBuilder run) {

@@ -237,15 +237,18 @@ public final class OperationQueues {
     // Operations run in order, so none that is queued holds the result of an earlier read.
     entry.getStagedInputs().removeCommittedRows();
     Map<String, List<InputOccurrence>> occurrences = new HashMap<>();
+    boolean mayHaveRows = false;
     for (Operation<?> operation : queue.operations) {
       if (occurrences.size() >= MAX_INPUTS_PER_READ) {
         break;
       }
-      operation.inputIds.forEach(inputId -> occurrences.put(inputId, List.of()));
+      for (String inputId : operation.inputIds) {
+        occurrences.put(inputId, List.of());
+        mayHaveRows = mayHaveRows || InputFilter.mayContain(entry.getHead(), inputId);
+      }
       operation.occurrences = occurrences;
     }
-    if (occurrences.keySet().stream()
-        .noneMatch(inputId -> InputFilter.mayContain(entry.getHead(), inputId))) {
+    if (!mayHaveRows) {
       drainQueue(queue);
       return;
     }

@@ -23,6 +23,9 @@ final class RejectedArguments {
   /** Returns the admissions that {@code transition} rejects. {@code run} is the state after it. */
   static List<TransitionId> trackTransition(
       WorkflowHead.Builder head, Transition transition, RunState run) {
+    if (head.getAdmissionIdsCount() == 0 && run.getUpdatesCount() == 0) {
+      return List.of();
+    }
     List<TransitionId> rejectedIds = new ArrayList<>(0);
     for (String updateId : List.copyOf(head.getAdmissionIdsMap().keySet())) {
       TransitionId admissionId = head.getAdmissionIdsOrThrow(updateId);

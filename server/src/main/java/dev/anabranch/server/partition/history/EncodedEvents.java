@@ -20,6 +20,9 @@ public record EncodedEvents(ByteString bytes, int count) {
 
   /** Copies {@code events}, each of which is a serialized {@link HistoryEvent}. */
   public static EncodedEvents copyEvents(List<ByteString> events) {
+    if (events.isEmpty()) {
+      return EMPTY;
+    }
     byte[] bytes = new byte[computeSize(events)];
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);
     try {
@@ -47,6 +50,12 @@ public record EncodedEvents(ByteString bytes, int count) {
 
   /** Returns the events from {@code startIndex} to before {@code endIndex}, without a copy. */
   EncodedEvents sliceEvents(int startIndex, int endIndex) {
+    if (startIndex == endIndex) {
+      return EMPTY;
+    }
+    if (endIndex - startIndex == count) {
+      return this;
+    }
     return new EncodedEvents(
         bytes.substring(findOffset(startIndex), findOffset(endIndex)), endIndex - startIndex);
   }

@@ -58,6 +58,14 @@ final class EncodedTransition {
     return events;
   }
 
+  EncodedEvents copyEvents() {
+    List<ByteString> encodedEvents = new ArrayList<>(events.size());
+    for (EncodedEvent event : events) {
+      encodedEvents.add(event.bytes());
+    }
+    return EncodedEvents.copyEvents(encodedEvents);
+  }
+
   private void readTransition() throws IOException {
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (WireFormat.getTagFieldNumber(tag)) {

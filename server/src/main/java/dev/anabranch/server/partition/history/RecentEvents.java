@@ -1,8 +1,6 @@
 package dev.anabranch.server.partition.history;
 
-import com.google.common.collect.Lists;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.partition.history.EncodedTransition.EncodedEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +23,7 @@ public record RecentEvents(@Nullable EncodedEvents earlier, EncodedEvents unseen
     if (run.getRunId().isEmpty() || transition.bytes().length > 2 * MAX_BYTE_COUNT) {
       return EMPTY;
     }
-    EncodedEvents added =
-        EncodedEvents.copyEvents(
-            Lists.transform(
-                new EncodedTransition(transition.bytes(), run).getEvents(), EncodedEvent::bytes));
+    EncodedEvents added = new EncodedTransition(transition.bytes(), run).copyEvents();
     RecentEvents before = run.getRunId().equals(transition.message().getRunId()) ? this : EMPTY;
     long unseenCount = run.getNextEventId() - 1 - run.getPreviousStartedEventId();
     int oldCount = before.unseen.count();
