@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a handler's decision into a committed transition.
@@ -214,14 +215,22 @@ public final class TransitionPipeline {
       commit = session.confirmLeadership();
     }
     WorkflowSnapshot snapshot = entry.createSnapshot();
-    CompletableFuture<WorkflowSnapshot> confirmed =
-        commit.thenApply(
-            _ -> {
-              lease.requireLease(namespaceId, getFailoverVersion(update));
-              return snapshot;
-            });
-    Futures.forwardResult(confirmed, update.getCommit());
+    Futures.handleOutcome(commit, (_, failure) -> releaseCommit(update, snapshot, failure));
     return update.getCommit().thenApply(_ -> result);
+  }
+
+  private void releaseCommit(
+      WorkflowTransaction update, WorkflowSnapshot snapshot, @Nullable Throwable failure) {
+    if (failure != null) {
+      update.getCommit().completeExceptionally(failure);
+      return;
+    }
+    try {
+      lease.requireLease(update.getKey().namespaceId(), getFailoverVersion(update));
+      update.getCommit().complete(snapshot);
+    } catch (RuntimeException e) {
+      update.getCommit().completeExceptionally(e);
+    }
   }
 
   private Transition createTransition(String namespaceId, Decision decision) {

@@ -17,15 +17,12 @@ import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledByIdRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledByIdResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledRequest;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedByIdRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedByIdResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,16 +36,16 @@ final class ActivityCalls {
   }
 
   void registerHandlers(ApiDispatcher dispatcher) {
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), this::completeActivity);
     dispatcher.register(
         WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
         this::completeActivityById);
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(), this::failActivity);
     dispatcher.register(
         WorkflowServiceGrpc.getRespondActivityTaskFailedByIdMethod(), this::failActivityById);
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getRespondActivityTaskCanceledMethod(), this::cancelActivity);
     dispatcher.register(
         WorkflowServiceGrpc.getRespondActivityTaskCanceledByIdMethod(), this::cancelActivityById);
@@ -58,7 +55,7 @@ final class ActivityCalls {
         WorkflowServiceGrpc.getRecordActivityTaskHeartbeatByIdMethod(), this::recordHeartbeatById);
   }
 
-  private CompletableFuture<RespondActivityTaskCompletedResponse> completeActivity(
+  private CompletableFuture<ByteString> completeActivity(
       RespondActivityTaskCompletedRequest request, CallContext context) {
     return reportOutcome(
         WorkflowMethods.COMPLETE_ACTIVITY,
@@ -68,7 +65,7 @@ final class ActivityCalls {
         context);
   }
 
-  private CompletableFuture<RespondActivityTaskFailedResponse> failActivity(
+  private CompletableFuture<ByteString> failActivity(
       RespondActivityTaskFailedRequest request, CallContext context) {
     return reportOutcome(
         WorkflowMethods.FAIL_ACTIVITY,
@@ -78,7 +75,7 @@ final class ActivityCalls {
         context);
   }
 
-  private CompletableFuture<RespondActivityTaskCanceledResponse> cancelActivity(
+  private CompletableFuture<ByteString> cancelActivity(
       RespondActivityTaskCanceledRequest request, CallContext context) {
     return reportOutcome(
         WorkflowMethods.CANCEL_ACTIVITY,
@@ -96,8 +93,8 @@ final class ActivityCalls {
     return router.callWorkflow(WorkflowMethods.RECORD_HEARTBEAT, key, request, context);
   }
 
-  private <Q extends Message, R extends Message> CompletableFuture<R> reportOutcome(
-      WorkflowMethod<Q, R> method,
+  private <Q extends Message> CompletableFuture<ByteString> reportOutcome(
+      WorkflowMethod<Q, ?> method,
       Q request,
       String namespace,
       ByteString tokenBytes,
@@ -105,7 +102,7 @@ final class ActivityCalls {
     TaskToken token = TaskTokens.parseToken(tokenBytes);
     WorkflowKey key = router.resolveToken(namespace, token.getNamespaceId(), token.getWorkflowId());
     QueueKey nextQueue = QueueKey.forWorkflowTasks(key.namespaceId(), token.getWorkflowTaskQueue());
-    return router.callWorkflow(method, key, request, context, List.of(nextQueue));
+    return router.callWithoutParsing(method, key, request, context, List.of(nextQueue));
   }
 
   private CompletableFuture<RespondActivityTaskCompletedByIdResponse> completeActivityById(
@@ -144,6 +141,7 @@ final class ActivityCalls {
       tokenRequest.setLastHeartbeatDetails(request.getLastHeartbeatDetails());
     }
     return failActivity(tokenRequest.build(), context)
+        .thenApply(WorkflowMethods.FAIL_ACTIVITY::parseResponse)
         .thenApply(
             response ->
                 RespondActivityTaskFailedByIdResponse.newBuilder()

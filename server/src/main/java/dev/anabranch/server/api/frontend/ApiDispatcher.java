@@ -7,18 +7,14 @@ import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.server.partition.metrics.LatencyTimers;
 import io.grpc.MethodDescriptor;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -32,10 +28,10 @@ public final class ApiDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiDispatcher.class);
 
   private final MeterRegistry meterRegistry;
-  private final Map<String, Timer> timers = new ConcurrentHashMap<>();
+  private final Map<String, MethodMeters> metersByMethod = new ConcurrentHashMap<>();
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
-  private final Map<String, AtomicReferenceArray<Counter>> counters = new ConcurrentHashMap<>();
+
   private final List<CallFilter> filters = new CopyOnWriteArrayList<>();
 
   public ApiDispatcher(MeterRegistry meterRegistry) {
@@ -99,7 +95,7 @@ public final class ApiDispatcher {
     try {
       filters.forEach(filter -> filter.checkHeaders(method, context));
     } catch (ApiException refusal) {
-      countCall(method, refusal.getCode());
+      getMeters(method).countCall(refusal.getCode());
       throw refusal;
     }
   }
@@ -133,26 +129,27 @@ public final class ApiDispatcher {
 
   private <T> CompletableFuture<T> serveCall(
       MethodDescriptor<?, ?> method, Supplier<CompletableFuture<T>> call) {
+    MethodMeters meters = getMeters(method);
     Timer.Sample sample = Timer.start(meterRegistry);
     CompletableFuture<T> outcome;
     try {
       outcome = call.get();
     } catch (RuntimeException failure) {
       ApiException error = translateFailure(method, failure);
-      countCall(method, error.getCode());
+      meters.countCall(error.getCode());
       return CompletableFuture.failedFuture(error);
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     Futures.handleOutcome(
         outcome,
         (response, failure) -> {
-          sample.stop(getTimer(method));
+          sample.stop(meters.getTimer());
           if (failure == null) {
-            countCall(method, Code.OK);
+            meters.countCall(Code.OK);
             result.complete(response);
           } else {
             ApiException error = translateFailure(method, failure);
-            countCall(method, error.getCode());
+            meters.countCall(error.getCode());
             result.completeExceptionally(error);
           }
         });
@@ -186,29 +183,13 @@ public final class ApiDispatcher {
     return ApiException.fromFailure(failure);
   }
 
-  private Timer getTimer(MethodDescriptor<?, ?> method) {
-    return timers.computeIfAbsent(
-        method.getFullMethodName(),
-        _ ->
-            LatencyTimers.createTimer(
-                meterRegistry,
-                "anabranch.frontend.latency",
-                Tags.of("method", String.valueOf(method.getBareMethodName()))));
-  }
-
-  private void countCall(MethodDescriptor<?, ?> method, Code code) {
-    AtomicReferenceArray<Counter> countersByCode =
-        counters.computeIfAbsent(
-            method.getFullMethodName(), name -> new AtomicReferenceArray<>(Code.values().length));
-    Counter counter = countersByCode.get(code.getNumber());
-    if (counter == null) {
-      String methodName = String.valueOf(method.getBareMethodName());
-      counter =
-          meterRegistry.counter(
-              "anabranch.frontend.requests", "method", methodName, "code", code.name());
-      countersByCode.set(code.getNumber(), counter);
-    }
-    counter.increment();
+  private MethodMeters getMeters(MethodDescriptor<?, ?> method) {
+    MethodMeters meters = metersByMethod.get(method.getFullMethodName());
+    return meters != null
+        ? meters
+        : metersByMethod.computeIfAbsent(
+            method.getFullMethodName(),
+            _ -> new MethodMeters(meterRegistry, String.valueOf(method.getBareMethodName())));
   }
 
   private record Registration<Q, R>(

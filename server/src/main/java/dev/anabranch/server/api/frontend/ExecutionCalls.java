@@ -19,7 +19,6 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -42,7 +41,7 @@ final class ExecutionCalls {
 
   void registerHandlers(ApiDispatcher dispatcher) {
     dispatcher.register(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), this::startWorkflow);
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), this::signalWorkflow);
     dispatcher.register(
         WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(), this::signalWithStart);
@@ -144,16 +143,17 @@ final class ExecutionCalls {
         : response;
   }
 
-  private CompletableFuture<SignalWorkflowExecutionResponse> signalWorkflow(
+  private CompletableFuture<ByteString> signalWorkflow(
       SignalWorkflowExecutionRequest request, CallContext context) {
-    return router.callWorkflow(
+    return router.callWithoutParsing(
         WorkflowMethods.SIGNAL,
         resolveKey(request.getNamespace(), request.getWorkflowExecution()),
         // An unchanged request is forwarded as the bytes that the client sent.
         request.getRequestId().isEmpty()
             ? request.toBuilder().setRequestId(router.ensureRequestId("")).build()
             : request,
-        context);
+        context,
+        List.of());
   }
 
   private CompletableFuture<SignalWithStartWorkflowExecutionResponse> signalWithStart(

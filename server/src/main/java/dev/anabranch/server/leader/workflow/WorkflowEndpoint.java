@@ -1,6 +1,5 @@
 package dev.anabranch.server.leader.workflow;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -26,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves workflow calls and task starts on every partition that this node leads. */
 public final class WorkflowEndpoint {
@@ -86,9 +86,17 @@ public final class WorkflowEndpoint {
   /** Serves {@code method}. The handler runs on the partition's loop. Call it before the start. */
   public <Q extends Message, R extends Message> void register(
       WorkflowMethod<Q, R> method, BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
-    endpoint.registerFactory(method.peerMethod(), envelope -> {
-Message localRequest = LocalRequests.findRequest(envelope.getRequest());
-return leader -> admitCall(leader, method, envelope, () -> serveCall(leader, method, envelope, localRequest, handler)); });
+    endpoint.registerFactory(
+        method.peerMethod(),
+        envelope -> {
+          Message localRequest = LocalRequests.findRequest(envelope.getRequest());
+          return leader ->
+              admitCall(
+                  leader,
+                  method,
+                  envelope,
+                  () -> serveCall(leader, method, envelope, localRequest, handler));
+        });
   }
 
   private CompletableFuture<WorkflowReply> admitCall(
@@ -125,7 +133,10 @@ return leader -> admitCall(leader, method, envelope, () -> serveCall(leader, met
   private <Q extends Message, R extends Message> CompletableFuture<WorkflowReply> serveCall(
       WorkflowLeader leader,
       WorkflowMethod<Q, R> method,
-      WorkflowCall envelope, @Nullable Message localRequest, BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) { Q request = method.parseRequest(envelope, localRequest);
+      WorkflowCall envelope,
+      @Nullable Message localRequest,
+      BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
+    Q request = method.parseRequest(envelope, localRequest);
     RequestPolicy policy = method.policySelector().apply(request);
     boolean canTargetBeStranded = policy.canTargetBeStranded();
     boolean isWrite = method.kind() == CallKind.CLIENT_WRITE;
@@ -166,6 +177,7 @@ return leader -> admitCall(leader, method, envelope, () -> serveCall(leader, met
     if (method.awaitsUpdate()) {
       leader.awaitedTasks().addWait(call.getKey(), response);
     }
-    return response.thenCompose(call::buildReply).exceptionallyCompose(call::handleFailure);
+    CompletableFuture<WorkflowReply> reply = response.thenCompose(call::buildReply);
+    return isWrite ? reply.exceptionallyCompose(call::handleFailure) : reply;
   }
 }
