@@ -152,6 +152,28 @@ groups:
           runbook: docs/limits.md#load
           summary: "{{ $value | humanizePercentage }} of the calls at {{ $labels.site }} fail"
           description: "The site is overloaded or partly unavailable. Check the other alerts, then add nodes."
+      - alert: AnabranchArchiveFailing
+        expr: sum by (site) (increase(anabranch_archive_failures_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          runbook: docs/archive.md#when-the-store-fails
+          summary: "{{ $labels.site }} cannot use the object store of an archive"
+          description: "The nodes log the store's error. Closed runs stay on their disks until it is fixed."
+      - alert: AnabranchArchiveBehind
+        expr: max by (site) (anabranch_archive_lag_seconds) > 1800
+        labels: {severity: warning}
+        annotations:
+          runbook: docs/archive.md#when-the-store-fails
+          summary: "The archive is {{ $value | humanizeDuration }} behind at {{ $labels.site }}"
+          description: "Check the object store, and that all sites are up. Retention waits for the archive."
+      - alert: AnabranchArchiveDamaged
+        expr: increase(anabranch_archive_damaged_reads_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          runbook: docs/archive.md#when-the-store-fails
+          summary: "{{ $labels.instance }} has found a missing or damaged object in an archive"
+          description: "The node's log names the object. Restore it from the store's own copies."
       - alert: AnabranchDiskAlmostFull
         expr: disk_free_bytes{job="anabranch"} / disk_total_bytes < 0.15
         for: 5m

@@ -1,5 +1,6 @@
 package dev.anabranch.cli;
 
+import dev.anabranch.cli.admin.ArchiveCommand;
 import dev.anabranch.cli.admin.NamespaceCommand;
 import dev.anabranch.cli.admin.RollbackCommand;
 import dev.anabranch.cli.admin.TaskQueueCommand;
@@ -74,6 +75,7 @@ public final class AnabranchCommand {
             BackupCommand.class,
             UpgradeCommand.class,
             NamespaceCommand.class,
+            ArchiveCommand.class,
             RollbackCommand.class,
             WorkflowCommand.class,
             TaskQueueCommand.class,

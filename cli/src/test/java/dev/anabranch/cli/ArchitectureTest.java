@@ -37,7 +37,7 @@ class ArchitectureTest {
               ".*\\.cluster\\.runtime\\.(System|Threaded).*",
               ".*\\.cluster\\.storage\\.(Rocks|File|CompactionPacer).*",
               ".*\\.cluster\\.transport\\.tcp\\..*",
-              ".*\\.server\\.(config|api\\.(grpc|http|http2|rest|security)|node\\.warmup)\\..*",
+              ".*\\.server\\.(config|objectstore|api\\.(grpc|http|http2|rest|security)|node\\.warmup)\\..*",
               ".*\\.server\\.node\\.(Server|\\w*WarmUp).*"));
 
   private static final Pattern NONDETERMINISTIC_MEMBERS =

@@ -64,6 +64,7 @@ final class NamespacePrinter {
           output, "Epoch", "since " + Instant.ofEpochMilli(namespace.getEpoch().getNumber()));
     }
     printField(output, "Retention", RetentionPrinter.describeRetention(settings));
+    printField(output, "Archive", settings.getArchiveUrl());
     if (namespace.getReplicated()) {
       printField(output, "Preferred sites", String.join(", ", settings.getPreferredSitesList()));
       printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");

@@ -30,6 +30,15 @@ final class SettingsOptions {
   }
 
   @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description =
+          "Copy each closed run to s3://BUCKET/PREFIX or file:///DIRECTORY before retention deletes it. '' stops that.")
+  void setArchiveUrl(String url) {
+    update.setArchiveUrl(url);
+  }
+
+  @Option(
       names = "--forward-writes",
       arity = "0..1",
       fallbackValue = "true",

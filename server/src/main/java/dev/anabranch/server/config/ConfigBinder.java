@@ -4,6 +4,7 @@ import com.google.common.base.CaseFormat;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +38,7 @@ final class ConfigBinder {
             ByteSize.class, ByteSize::parseSize,
             Duration.class, Durations::parseDuration,
             Instant.class, ConfigBinder::parseInstant,
+            URI.class, ConfigBinder::parseEndpoint,
             Path.class, text -> baseDirectory.resolve(LocalPaths.parsePath(text)).normalize());
   }
 
@@ -146,6 +148,13 @@ final class ConfigBinder {
       case "false", "no", "off" -> false;
       default -> throw new IllegalArgumentException("expected true or false");
     };
+  }
+
+  private static URI parseEndpoint(String text) {
+    if (!text.matches("https?://[^/@\\s]+/?")) {
+      throw new IllegalArgumentException("expected a URL such as https://HOST:PORT");
+    }
+    return URI.create(text);
   }
 
   private static Instant parseInstant(String text) {

@@ -34,6 +34,7 @@ final class ConfigValidator {
     validator.validateListeners();
     validator.validateNamespaces();
     validator.validateResources();
+    validator.validateArchive();
     validator.validateApiKeys();
   }
 
@@ -123,6 +124,19 @@ final class ConfigValidator {
         deadNodeTimeout.compareTo(Duration.ofSeconds(5)) >= 0,
         "membership.dead-node-timeout",
         "expected at least 5s, found " + Durations.formatDuration(deadNodeTimeout));
+  }
+
+  private void validateArchive() {
+    Duration interval = config.archive().interval();
+    checkCondition(
+        interval.compareTo(Duration.ofSeconds(1)) >= 0
+            && interval.compareTo(Duration.ofMinutes(10)) <= 0,
+        "archive.interval",
+        "expected 1s to 10m, found " + Durations.formatDuration(interval));
+    checkCondition(
+        config.s3().credentialsFile() == null || !config.s3().useDefaultCredentials(),
+        "s3.use-default-credentials",
+        "expected false, because s3.credentials-file is set");
   }
 
   private void validateApiKeys() {

@@ -1,6 +1,7 @@
 package dev.anabranch.server.config;
 
 import dev.anabranch.cluster.transport.NodeId;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +27,8 @@ public record NodeConfig(
     Membership membership,
     Replication replication,
     Retention retention,
+    Archive archive,
+    S3 s3,
     Resources resources,
     Reconciliation reconciliation,
     SecurityConfig security,
@@ -59,6 +62,16 @@ public record NodeConfig(
 
   /** A shorter retention of a namespace takes effect after {@code gracePeriod}. */
   public record Retention(Duration gracePeriod) {}
+
+  /** Each partition uploads its closed runs every {@code interval}. */
+  public record Archive(Duration interval) {}
+
+  /** How the node reaches {@code s3://} URLs. Without {@code endpoint}, it uses Amazon's. */
+  public record S3(
+      @Nullable String region,
+      @Nullable URI endpoint,
+      @Nullable Path credentialsFile,
+      boolean useDefaultCredentials) {}
 
   /** Threads, memory and disk. A thread count or cache size of 0 is derived from the machine. */
   public record Resources(

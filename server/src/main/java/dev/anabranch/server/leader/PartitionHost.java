@@ -6,6 +6,7 @@ import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.multisite.reconciliation.ReconciliationControl;
 import dev.anabranch.server.multisite.replication.PartitionReplication;
 import dev.anabranch.server.multisite.replication.ReplicationContext;
@@ -29,13 +30,14 @@ public final class PartitionHost {
   private final NamespaceDirectory directory;
 
   /** Registers the partition service with the router. Call it before the node starts. */
-  public PartitionHost(ReplicationContext node, PartitionOptions options, Disk disk)
+  public PartitionHost(
+      ReplicationContext node, PartitionOptions options, Disk disk, Archives archives)
       throws IOException {
     directory = node.directory();
     var cacheDirectory =
         new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime().getMeterRegistry());
     PartitionContext context =
-        new PartitionContext(node.runtime(), node.directory(), options, cacheDirectory);
+        new PartitionContext(node.runtime(), node.directory(), options, cacheDirectory, archives);
     List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;
     endpoint =
         node.router()

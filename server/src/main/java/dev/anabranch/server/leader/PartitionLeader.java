@@ -119,6 +119,7 @@ public final class PartitionLeader implements GroupLeader {
   @Override
   public void close() {
     services.reversed().forEach(GroupLeader::close);
+    retention.close();
     reconciliation.close();
     store.close();
     replication.close();

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.namespace.attribute.SearchAttributeTypes;
+import dev.anabranch.server.objectstore.ObjectStoreUrl;
 import io.temporal.api.enums.v1.IndexedValueType;
 import java.util.List;
 
@@ -48,6 +49,10 @@ final class SettingsEditor {
     }
     if (update.hasKeepRunsClosed()) {
       updated.setKeepRunsClosed(update.getKeepRunsClosed());
+    }
+    if (update.hasArchiveUrl()) {
+      String url = update.getArchiveUrl();
+      updated.setArchiveUrl(url.isEmpty() ? "" : ObjectStoreUrl.parseUrl(url).toString());
     }
     applyFailoverUpdate(updated, update);
     if (update.hasSalvageByInputActivityTypes()) {

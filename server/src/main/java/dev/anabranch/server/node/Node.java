@@ -15,6 +15,7 @@ import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.server.api.admin.AdminModule;
+import dev.anabranch.server.api.archive.ArchiveModule;
 import dev.anabranch.server.api.backup.BackupApi;
 import dev.anabranch.server.api.backup.RestoreSource;
 import dev.anabranch.server.api.backup.SnapshotService;
@@ -37,6 +38,7 @@ import dev.anabranch.server.api.versioning.VersioningModule;
 import dev.anabranch.server.api.visibility.ChainLister;
 import dev.anabranch.server.api.visibility.PinnedRunFinder;
 import dev.anabranch.server.api.visibility.VisibilityCalls;
+import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.leader.orphan.AncestorCheck;
@@ -70,6 +72,7 @@ public final class Node implements AutoCloseable {
   private final ReplicaHost replicaHost;
   private final Membership membership;
   private final FailoverModule failover;
+  private final Archives archives;
   private final ApiDispatcher api;
   private final ConsoleGateway consoleGateway;
   private final WorkflowApi workflowApi;
@@ -107,6 +110,7 @@ public final class Node implements AutoCloseable {
             config.retention().gracePeriod(),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
+    archives = createArchives(config, environment);
     PartitionHost partitionHost = createPartitionHost(config, environment);
     workflowApi =
         new WorkflowApi(
@@ -146,7 +150,17 @@ public final class Node implements AutoCloseable {
     return new PartitionHost(
         createReplicationContext(environment.runtime(), config),
         createPartitionOptions(config, environment),
-        environment.disk());
+        environment.disk(),
+        archives);
+  }
+
+  private static Archives createArchives(NodeConfig config, NodeEnvironment environment) {
+    return new Archives(
+        environment.objectStores(),
+        environment.runtime().getClock(),
+        environment.runtime().getMeterRegistry(),
+        config.archive().interval(),
+        environment.partitionOptions().largeWorkBytes());
   }
 
   private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {
@@ -171,8 +185,10 @@ public final class Node implements AutoCloseable {
     membership.setVoterRegistry(failover);
     membership.setRetirementCheck(
         site -> failover.getDirectory().getSnapshot().getSite(site).getRetired());
-    new AdminModule(runtime, membership, failover, workflowApi.getMatcher(), config.deployment())
+    new AdminModule(
+            runtime, membership, failover, workflowApi.getMatcher(), archives, config.deployment())
         .registerCalls(api);
+    ArchiveModule.registerCalls(api, runtime, membership.getTopology(), failover, archives);
     new NodeApi(membership).registerHandlers(api);
   }
 

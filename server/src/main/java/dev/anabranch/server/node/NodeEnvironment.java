@@ -5,6 +5,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.transport.PeerNetwork;
+import dev.anabranch.server.objectstore.ObjectStores;
 import dev.anabranch.server.partition.context.PartitionOptions;
 
 /**
@@ -18,6 +19,7 @@ public record NodeEnvironment(
     Disk disk,
     KeyValueStore store,
     PeerNetwork network,
+    ObjectStores objectStores,
     ConsensusOptions consensusOptions,
     PartitionOptions partitionOptions,
     int maxFormatVersion) {}

@@ -25,6 +25,7 @@ import dev.anabranch.server.api.http.StatusRoutes;
 import dev.anabranch.server.api.rest.RestRoutes;
 import dev.anabranch.server.api.security.NodeSecurity;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.objectstore.SystemObjectStores;
 import dev.anabranch.server.partition.context.DiskCacheDirectory;
 import dev.anabranch.server.partition.context.PartitionMetrics;
 import dev.anabranch.server.partition.context.PartitionOptions;
@@ -112,6 +113,7 @@ public final class ServerProcess implements Closeable {
                 new FileDisk(config.dataDirectory()),
                 store,
                 network,
+                new SystemObjectStores(config.s3()),
                 createConsensusOptions(config, options),
                 createPartitionOptions(config),
                 FormatVersions.CURRENT));

@@ -23,6 +23,7 @@ import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.config.NodeConfigBuilder;
 import dev.anabranch.server.node.warmup.InMemoryNetwork;
 import dev.anabranch.server.node.warmup.SyntheticLoad;
+import dev.anabranch.server.objectstore.SystemObjectStores;
 import dev.anabranch.server.partition.context.PartitionOptions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -174,6 +175,7 @@ final class WarmUpDeployment implements Closeable {
                 new FileDisk(config.dataDirectory()),
                 store,
                 endpoint,
+                new SystemObjectStores(config.s3()),
                 new ConsensusOptions(LOG_SEGMENT_BYTES, RETAINED_LOG_BYTES, transferRate, false),
                 PARTITION_OPTIONS,
                 FormatVersions.CURRENT));

@@ -256,7 +256,7 @@ public final class WorkflowStore implements Partition {
   }
 
   /** Finds a run of a committed snapshot. The record of the current run has no fate. */
-  CompletableFuture<RunRecord> resolveRun(WorkflowSnapshot snapshot, String runId) {
+  public CompletableFuture<RunRecord> resolveRun(WorkflowSnapshot snapshot, String runId) {
     RunState currentRun = snapshot.state().getRun();
     if (snapshot.state().hasRun() && (runId.isEmpty() || runId.equals(currentRun.getRunId()))) {
       return CompletableFuture.completedFuture(RunRecord.newBuilder().setRun(currentRun).build());

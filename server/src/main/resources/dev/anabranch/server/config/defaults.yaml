@@ -15,6 +15,10 @@ replication:
   log-limit: 1GiB
 retention:
   grace-period: 24h
+archive:
+  interval: 1m
+s3:
+  use-default-credentials: false
 resources:
   event-loops: 0
   background-threads: 0

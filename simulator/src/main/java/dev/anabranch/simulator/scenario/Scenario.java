@@ -57,6 +57,7 @@ public final class Scenario {
   private static final Duration RECONCILIATION_TIMEOUT = Duration.ofMinutes(1);
   private static final int MAX_FINAL_READ_COUNT = 50;
 
+  private final VirtualObjectStore objectStore = new VirtualObjectStore();
   private final VirtualEnvironment environment;
   private final InvariantMonitor monitor;
   private final ScriptRegistry scripts = new ScriptRegistry();
@@ -69,7 +70,9 @@ public final class Scenario {
     environment.getNetwork().addFrameListener(monitor::observeFrame);
     for (String name : options.sites()) {
       sites.put(
-          name, new SimulatedSite(name, options, environment, monitor, getContext(NAMESPACE)));
+          name,
+          new SimulatedSite(
+              name, options, environment, objectStore, monitor, getContext(NAMESPACE)));
     }
   }
 
@@ -109,6 +112,10 @@ public final class Scenario {
   }
 
   /** Returns every committed transition, with its branch and the sites that store it. */
+  public VirtualObjectStore getObjectStore() {
+    return objectStore;
+  }
+
   public TransitionLedger getLedger() {
     return monitor.getLedger();
   }
@@ -144,7 +151,7 @@ public final class Scenario {
     String name = options.sites().getLast();
     monitor.observeSiteAddition(name);
     SimulatedSite site =
-        new SimulatedSite(name, options, environment, monitor, getContext(NAMESPACE));
+        new SimulatedSite(name, options, environment, objectStore, monitor, getContext(NAMESPACE));
     sites.put(name, site);
     IntStream.range(0, options.nodesPerSite()).forEach(_ -> site.addNode());
     return site;

@@ -37,6 +37,7 @@ public final class SimulatedNode {
   private final ConsensusOptions consensus;
   private final PartitionOptions partition;
   private final SiteBalancer balancer;
+  private final VirtualObjectStore objectStore;
   private final List<MeterRegistry> meterRegistries = new ArrayList<>();
   private NodeConfig config;
   private @Nullable VirtualProcess process;
@@ -47,7 +48,12 @@ public final class SimulatedNode {
   private int maxFormatVersion = FormatVersions.CURRENT;
 
   SimulatedNode(
-      VirtualMachine machine, NodeConfig config, ScenarioOptions options, SiteBalancer balancer) {
+      VirtualMachine machine,
+      NodeConfig config,
+      ScenarioOptions options,
+      SiteBalancer balancer,
+      VirtualObjectStore objectStore) {
+    this.objectStore = objectStore;
     this.machine = machine;
     this.config = config;
     this.consensus = options.consensus();
@@ -228,6 +234,7 @@ public final class SimulatedNode {
                         process.getDisk(),
                         process.getStore(),
                         process.getPeerNetwork(),
+                        objectStore.connectProcess(process),
                         options.withTrustsDisks(trustsRestartedDisks()),
                         partition,
                         maxFormatVersion);

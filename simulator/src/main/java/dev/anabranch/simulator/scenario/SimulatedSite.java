@@ -33,6 +33,7 @@ public final class SimulatedSite {
   private final String name;
   private final ScenarioOptions options;
   private final VirtualEnvironment environment;
+  private final VirtualObjectStore objectStore;
   private final InvariantMonitor monitor;
   private final WorkerContext workerContext;
   private final SiteBalancer balancer;
@@ -48,11 +49,13 @@ public final class SimulatedSite {
       String name,
       ScenarioOptions options,
       VirtualEnvironment environment,
+      VirtualObjectStore objectStore,
       InvariantMonitor monitor,
       WorkerContext workerContext) {
     this.name = name;
     this.options = options;
     this.environment = environment;
+    this.objectStore = objectStore;
     this.monitor = monitor;
     this.workerContext = workerContext;
     this.balancer = new SiteBalancer(environment.getScheduler(), name, monitor::observeCall);
@@ -91,7 +94,8 @@ public final class SimulatedSite {
             machine,
             options.createConfig(machine.getNodeId(), name, firstNodeNumber),
             options,
-            balancer);
+            balancer,
+            objectStore);
     nodes.add(node);
     node.setMaxFormatVersion(maxFormatVersion);
     node.start();

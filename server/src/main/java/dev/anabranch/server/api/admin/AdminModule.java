@@ -12,6 +12,7 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
+import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.multisite.failover.FailoverClient;
 import dev.anabranch.server.multisite.failover.FailoverModule;
@@ -38,6 +39,7 @@ public final class AdminModule {
       Membership membership,
       FailoverModule failover,
       Matcher matcher,
+      Archives archives,
       String deploymentName) {
     GroupRouter router = membership.getRouter();
     this.topology = membership.getTopology();
@@ -48,6 +50,7 @@ public final class AdminModule {
         new NamespaceOperations(
             failover.getDirectory(),
             failover.getDirectoryClient(),
+            archives,
             runtime.getRandom(),
             topology.getLocalNode().site());
     taskQueueCalls = new TaskQueueCalls(operations, matcher, runtime.getClock());

@@ -13,11 +13,13 @@ import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.protocol.namespace.UpdateNamespaceCommand;
 import dev.anabranch.server.api.frontend.CallContext;
+import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.namespace.NamespaceEditor;
 import dev.anabranch.server.namespace.RetentionPeriods;
+import dev.anabranch.server.objectstore.ObjectStoreUrl;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -31,11 +33,17 @@ final class NamespaceOperations {
 
   private final DirectoryCache directory;
   private final DirectoryClient client;
+  private final Archives archives;
   private final RandomGenerator random;
   private final String localSite;
 
   NamespaceOperations(
-      DirectoryCache directory, DirectoryClient client, RandomGenerator random, String localSite) {
+      DirectoryCache directory,
+      DirectoryClient client,
+      Archives archives,
+      RandomGenerator random,
+      String localSite) {
+    this.archives = archives;
     this.directory = directory;
     this.client = client;
     this.random = random;
@@ -91,8 +99,13 @@ final class NamespaceOperations {
             .setActiveSite(request.getActiveSite().isEmpty() ? localSite : request.getActiveSite())
             .addAllSites(request.getSitesList())
             .setSettings(requireSupportedSettings(request.getSettings()));
-    return changeNamespace(
-        namespaceId, DirectoryCommand.newBuilder().setCreateNamespace(command), context);
+    return checkArchive(namespaceId, request.getSettings())
+        .thenCompose(
+            _ ->
+                changeNamespace(
+                    namespaceId,
+                    DirectoryCommand.newBuilder().setCreateNamespace(command),
+                    context));
   }
 
   CompletableFuture<NamespaceRecord> updateSettings(
@@ -117,8 +130,25 @@ final class NamespaceOperations {
             .setNamespaceId(namespace.getId())
             .setSettings(requireSupportedSettings(settings))
             .addAllSites(sites);
-    return changeNamespace(
-        namespace.getId(), DirectoryCommand.newBuilder().setUpdateNamespace(command), context);
+    return checkArchive(namespace.getId(), settings)
+        .thenCompose(
+            _ ->
+                changeNamespace(
+                    namespace.getId(),
+                    DirectoryCommand.newBuilder().setUpdateNamespace(command),
+                    context));
+  }
+
+  private CompletableFuture<Void> checkArchive(String namespaceId, SettingsUpdate settings) {
+    if (settings.getArchiveUrl().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (directory.getFormatVersion() < FormatVersions.VERSION_4) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "The setting archive needs format version 4. Upgrade all sites first.");
+    }
+    return archives.checkStore(ObjectStoreUrl.parseUrl(settings.getArchiveUrl()), namespaceId);
   }
 
   /** Refuses a setting that a site of an earlier release would ignore. */

@@ -59,7 +59,9 @@ final class NamespaceTranslator {
   }
 
   static SettingsUpdate readSettings(RegisterNamespaceRequest request) {
-    refuseArchival(request.getHistoryArchivalState(), request.getVisibilityArchivalState());
+    refuseArchivalChange(request.getHistoryArchivalState(), request.getHistoryArchivalUri(), "");
+    refuseArchivalChange(
+        request.getVisibilityArchivalState(), request.getVisibilityArchivalUri(), "");
     SettingsUpdate.Builder settings =
         SettingsUpdate.newBuilder()
             .setDescription(request.getDescription())
@@ -75,7 +77,12 @@ final class NamespaceTranslator {
   static SettingsUpdate readSettings(UpdateNamespaceRequest request, NamespaceSettings current) {
     NamespaceConfig config = request.getConfig();
     UpdateNamespaceInfo info = request.getUpdateInfo();
-    refuseArchival(config.getHistoryArchivalState(), config.getVisibilityArchivalState());
+    refuseArchivalChange(
+        config.getHistoryArchivalState(), config.getHistoryArchivalUri(), current.getArchiveUrl());
+    refuseArchivalChange(
+        config.getVisibilityArchivalState(),
+        config.getVisibilityArchivalUri(),
+        current.getArchiveUrl());
     if (config.getBadBinaries().getBinariesCount() > 0 || !request.getDeleteBadBinary().isEmpty()) {
       throw new ApiException(Code.UNIMPLEMENTED, "Anabranch does not support bad binaries.");
     }
@@ -103,10 +110,17 @@ final class NamespaceTranslator {
     return clusters.stream().map(ClusterReplicationConfig::getClusterName).toList();
   }
 
-  private static void refuseArchival(ArchivalState historyState, ArchivalState visibilityState) {
-    if (historyState == ArchivalState.ARCHIVAL_STATE_ENABLED
-        || visibilityState == ArchivalState.ARCHIVAL_STATE_ENABLED) {
-      throw new ApiException(Code.UNIMPLEMENTED, "Anabranch does not support archival.");
+  /** A request can repeat the values of a description. */
+  private static void refuseArchivalChange(ArchivalState state, String uri, String currentUrl) {
+    boolean isChange =
+        currentUrl.isEmpty()
+            ? state == ArchivalState.ARCHIVAL_STATE_ENABLED
+            : state == ArchivalState.ARCHIVAL_STATE_DISABLED
+                || !(uri.isEmpty() || uri.equals(currentUrl));
+    if (isChange) {
+      throw new ApiException(
+          Code.UNIMPLEMENTED,
+          "This call cannot change archival. Use `anabranch namespace update --archive`.");
     }
   }
 
@@ -139,11 +153,17 @@ final class NamespaceTranslator {
   }
 
   private static NamespaceConfig.Builder createConfig(NamespaceSettings settings) {
+    ArchivalState archivalState =
+        settings.getArchiveUrl().isEmpty()
+            ? ArchivalState.ARCHIVAL_STATE_DISABLED
+            : ArchivalState.ARCHIVAL_STATE_ENABLED;
     return NamespaceConfig.newBuilder()
         .setWorkflowExecutionRetentionTtl(settings.getRetention())
         .setBadBinaries(BadBinaries.getDefaultInstance())
-        .setHistoryArchivalState(ArchivalState.ARCHIVAL_STATE_DISABLED)
-        .setVisibilityArchivalState(ArchivalState.ARCHIVAL_STATE_DISABLED);
+        .setHistoryArchivalState(archivalState)
+        .setHistoryArchivalUri(settings.getArchiveUrl())
+        .setVisibilityArchivalState(archivalState)
+        .setVisibilityArchivalUri(settings.getArchiveUrl());
   }
 
   private static NamespaceReplicationConfig.Builder createReplicationConfig(

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +62,16 @@ public final class ApiDispatcher {
                 .handleCall(request, context)
                 .thenApply(bytes -> method.parseResponse(bytes.newInput()));
     addRegistration(method, new Registration<>(parsingHandler, handler));
+  }
+
+  /**
+   * Wraps the handler of {@code method}, which must be registered. Call it before the node starts.
+   */
+  public <Q extends Message, R extends Message> void decorateHandler(
+      MethodDescriptor<Q, R> method, UnaryOperator<ApiHandler<Q, ByteString>> decorator) {
+    ApiHandler<Q, ByteString> handler = getRegistration(method).bytesHandler();
+    registrations.remove(method.getFullMethodName());
+    registerSerialized(method, decorator.apply(handler));
   }
 
   /** Applies {@code filter} to every later call, after the filters that were added before it. */

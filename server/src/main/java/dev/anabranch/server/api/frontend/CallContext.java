@@ -185,7 +185,7 @@ public final class CallContext {
     return serverOptions;
   }
 
-  boolean isServerCall() {
+  public boolean isServerCall() {
     return isServerCall;
   }
 

@@ -36,7 +36,9 @@ final class ScanLimiter {
       return handler;
     }
     // A count can scan for seconds, and must delay neither lists nor an operator's reports.
-    String group = method.getServiceName() + (methodName.startsWith("Count") ? "/Count" : "/List");
+    String kind = methodName.startsWith("Count") ? "/Count" : "/List";
+    // Neither must an object store that does not answer.
+    String group = method.getServiceName() + (methodName.contains("Archived") ? "/Archive" : kind);
     return (request, context) -> {
       Supplier<CompletableFuture<R>> attempt = () -> handler.handleCall(request, context);
       if (context.isServerCall()) {

@@ -10,11 +10,11 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
  * Lets a client that awaits a result follow a workflow retry or cron run. The Java SDK moves on to
  * the next run only after a ContinuedAsNew event, so it is shown one, as Temporal does.
  */
-final class SuccessorEvents {
+public final class SuccessorEvents {
   private SuccessorEvents() {}
 
   /** Rewrites a response to a request for the close event, if that event names a next run. */
-  static GetWorkflowExecutionHistoryResponse presentAsContinuedAsNew(
+  public static GetWorkflowExecutionHistoryResponse presentAsContinuedAsNew(
       GetWorkflowExecutionHistoryResponse response) {
     if (response.getHistory().getEventsCount() != 1) {
       return response;

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
@@ -81,6 +82,9 @@ record AccessRule(@Nullable Role role, @Nullable FieldDescriptor namespaceField)
       case DescribeNamespaceRequest byId when !byId.getId().isEmpty() ->
           List.of(Principal.ALL_NAMESPACES);
       case DeleteNamespaceRequest byId when !byId.getNamespaceId().isEmpty() ->
+          List.of(Principal.ALL_NAMESPACES);
+      // Every node then writes to that URL, with its own permissions.
+      case UpdateNamespaceRequest update when update.getSettings().hasArchiveUrl() ->
           List.of(Principal.ALL_NAMESPACES);
       default -> List.of();
     };

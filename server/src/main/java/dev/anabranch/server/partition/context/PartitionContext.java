@@ -2,6 +2,7 @@ package dev.anabranch.server.partition.context;
 
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.metrics.RollbackCounters;
 import dev.anabranch.server.partition.store.WorkflowKey;
@@ -27,6 +28,7 @@ public final class PartitionContext {
   private final NamespaceDirectory directory;
   private final PartitionOptions options;
   private final DiskCacheDirectory diskCacheDirectory;
+  private final Archives archives;
   private final PartitionMetrics metrics;
   private final StepMetrics stepMetrics;
   private final RollbackCounters rollbackCounters;
@@ -52,7 +54,9 @@ public final class PartitionContext {
       NodeRuntime runtime,
       NamespaceDirectory directory,
       PartitionOptions options,
-      DiskCacheDirectory diskCacheDirectory) {
+      DiskCacheDirectory diskCacheDirectory,
+      Archives archives) {
+    this.archives = archives;
     this.runtime = runtime;
     this.directory = directory;
     this.options = options;
@@ -98,6 +102,10 @@ public final class PartitionContext {
 
   public DiskCacheDirectory getDiskCacheDirectory() {
     return diskCacheDirectory;
+  }
+
+  public Archives getArchives() {
+    return archives;
   }
 
   public StepMetrics getStepMetrics() {

@@ -31,6 +31,7 @@ public final class PartitionRetention {
 
   private final WorkflowStore store;
   private final LeaderSession session;
+  private final PartitionArchiver archiver;
   private final RunExpiry expiry;
   private final SettlementReporter settlementReporter;
   private final SettlementBarrier barrier;
@@ -51,7 +52,8 @@ public final class PartitionRetention {
       int partitionCount) {
     this.store = store;
     this.session = store.getSession();
-    this.expiry = new RunExpiry(store);
+    this.archiver = new PartitionArchiver(store, store.getContext().getArchives(), settlements);
+    this.expiry = new RunExpiry(store, archiver);
     this.rollbackExpiry = new RollbackExpiry(store);
     this.settlementReporter = new SettlementReporter(store, settlements);
     this.barrier = new SettlementBarrier(store, router, partitionCount);
@@ -71,6 +73,7 @@ public final class PartitionRetention {
   /** Call it before the partition stores a transition. */
   public void start() {
     store.addStateListener(expiry::handleStateChange);
+    store.addStateListener(archiver::handleStateChange);
     store.addStateListener(tombstones::handleStateChange);
     store.addStateListener(settlementReporter::handleStateChange);
     store.getWriter().setPurgeRequestHandler(purges::addRequest);
@@ -79,8 +82,13 @@ public final class PartitionRetention {
     session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
   }
 
+  public void close() {
+    archiver.close();
+  }
+
   private void sweepNamespaces() {
     for (NamespaceRecord namespace : takeDueNamespaces()) {
+      archiver.updateNamespace(namespace);
       if (!namespace.getDeleted()) {
         expiry.sweepNamespace(namespace.getId());
         purges.sweepNamespace(namespace.getId());

@@ -1,46 +1,48 @@
 package dev.anabranch.server.partition.retention;
 
-import com.google.protobuf.util.Timestamps;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.namespace.RetentionPeriods;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.context.StateChange;
 import dev.anabranch.server.partition.store.PartitionTable;
-import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Indexes closed runs by close time at every site, and deletes them at the active site when the
- * namespace's retention has passed. A change of retention therefore applies to all closed runs.
+ * namespace's retention has passed. A change of retention therefore applies to all closed runs. If
+ * the namespace has an archive, a run stays until it is archived.
  */
 final class RunExpiry implements RowSweep.RowHandler {
   private static final int DELETION_COST = 8;
 
   private final WorkflowStore store;
+  private final PartitionArchiver archiver;
   private final RowSweep sweep;
 
-  RunExpiry(WorkflowStore store) {
+  RunExpiry(WorkflowStore store, PartitionArchiver archiver) {
     this.store = store;
+    this.archiver = archiver;
     this.sweep = new RowSweep(store, PartitionTable.RETENTION, this);
   }
 
   void handleStateChange(StateChange change, KeyValueWriter writer) {
     for (StateChange.RunChange runChange : change.runChanges()) {
-      byte[] oldKey = findRowKey(change.key(), runChange.before());
-      byte[] newKey = findRowKey(change.key(), runChange.after());
-      if (oldKey != null && !Arrays.equals(oldKey, newKey)) {
-        writer.delete(oldKey);
+      RunRow oldRow = RunRow.findClosedRow(change.key(), runChange.before());
+      RunRow newRow = RunRow.findClosedRow(change.key(), runChange.after());
+      if (oldRow != null && !oldRow.equals(newRow)) {
+        writer.delete(oldRow.buildKey());
+        archiver.handleRowChange(oldRow, /* isAdded= */ false);
       }
-      if (newKey != null && !Arrays.equals(oldKey, newKey)) {
-        sweep.addRow(change.key().namespaceId(), newKey);
+      if (newRow != null && !newRow.equals(oldRow)) {
+        sweep.addRow(change.key().namespaceId(), newRow.buildKey());
+        archiver.handleRowChange(newRow, /* isAdded= */ true);
       }
     }
   }
@@ -70,39 +72,32 @@ final class RunExpiry implements RowSweep.RowHandler {
 
   @Override
   public CompletableFuture<Boolean> processRow(String namespaceId, KeyParser fields) {
-    long closeMillis = fields.readLong();
-    WorkflowKey key = new WorkflowKey(namespaceId, fields.readString());
-    String runId = fields.readString();
+    RunRow row = RunRow.parseFields(PartitionTable.RETENTION, namespaceId, fields);
+    return archiver
+        .checkArchived(row)
+        .thenCompose(isArchived -> isArchived ? deleteRun(row) : completedFuture(skipRow(row)));
+  }
+
+  /** Returns whether the sweep continues, because later runs can have been archived. */
+  private boolean skipRow(RunRow row) {
+    boolean isPassed = archiver.hasPassedRow(row);
+    if (isPassed) {
+      sweep.revisitRow(row.workflow().namespaceId(), row.buildKey());
+    }
+    return isPassed;
+  }
+
+  private CompletableFuture<Boolean> deleteRun(RunRow row) {
     // A branch switch can have reopened the run since its row was read.
     return store
         .getPacer()
         .acquirePermit(DELETION_COST)
-        .thenCompose(
-            _ ->
-                store.deleteRun(
-                    key, runId, run -> run.hasCloseEvent() && getCloseMillis(run) == closeMillis))
+        .thenCompose(_ -> store.deleteRun(row.workflow(), row.runId(), row::matchesRun))
         .thenApply(_ -> true)
         .exceptionallyCompose(
             failure ->
                 ApiException.fromFailure(failure).hasDetail(NamespaceNotActiveFailure.class)
                     ? CompletableFuture.completedFuture(false)
                     : CompletableFuture.failedFuture(failure));
-  }
-
-  private static byte @Nullable [] findRowKey(WorkflowKey key, @Nullable RunState run) {
-    if (run == null || !run.hasCloseEvent()) {
-      return null;
-    }
-    return PartitionTable.RETENTION
-        .startKey()
-        .addString(key.namespaceId())
-        .addLong(getCloseMillis(run))
-        .addString(key.workflowId())
-        .addString(run.getRunId())
-        .build();
-  }
-
-  private static long getCloseMillis(RunState run) {
-    return Timestamps.toMillis(run.getCloseEvent().getEventTime());
   }
 }

@@ -1,4 +1,6 @@
-/** Deletes closed runs when their retention ends, and frees the rows of deleted runs. */
+/**
+ * Archives closed runs, deletes them when their retention ends, and frees the rows of deleted runs.
+ */
 @NullMarked
 package dev.anabranch.server.partition.retention;
 

@@ -91,7 +91,11 @@ public enum PartitionTable {
   /** List and count indexes. */
   VISIBILITY(0x40),
   /** (namespace ID, workflow ID): the wake time of a schedule or a batch operation. */
-  JOB(0x41);
+  JOB(0x41),
+  /** (namespace ID): how many batches of the archive this site has read. */
+  ARCHIVE_POSITION(0x42),
+  /** (namespace ID, reset time, workflow ID, run ID): an open run that a reset has created. */
+  RESET_RUN(0x43);
 
   private final int prefix;
 

@@ -1,0 +1,153 @@
+package dev.anabranch.server.api.archive;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.MemoryBudget;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.api.frontend.CallContext;
+import dev.anabranch.server.archive.ArchivedRun;
+import dev.anabranch.server.archive.Archives;
+import dev.anabranch.server.archive.BatchLog;
+import dev.anabranch.server.archive.Manifest;
+import dev.anabranch.server.archive.PartitionArchive;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Finds archived runs for clients, within bounds of memory and time. Thread-safe. */
+final class ArchiveReader {
+  private static final long MAX_RESERVED_BYTES = 64 << 20;
+  private static final long BYTES_PER_SEARCH = 8 << 20;
+  private static final int MAX_WAITING_READ_COUNT = 512;
+
+  private final NodeRuntime runtime;
+  private final Topology topology;
+  private final NamespaceDirectory directory;
+  private final Archives archives;
+  private final MemoryBudget budget = new MemoryBudget(MAX_RESERVED_BYTES);
+
+  /** An entry of the manifest of {@code batch}. */
+  record Location(BatchLog.Batch batch, Manifest.Run run) {}
+
+  ArchiveReader(
+      NodeRuntime runtime, Topology topology, NamespaceDirectory directory, Archives archives) {
+    this.runtime = runtime;
+    this.topology = topology;
+    this.directory = directory;
+    this.archives = archives;
+  }
+
+  /** Throws {@code INVALID_ARGUMENT}, as Temporal does, if the namespace has no archive. */
+  NamespaceRecord resolveNamespace(String name) {
+    NamespaceRecord namespace = directory.getByName(name);
+    if (!Archives.hasArchive(namespace)) {
+      throw Errors.createInvalidArgument(
+          "Namespace %s has no archive. Set one with `anabranch namespace update --archive`.",
+          name);
+    }
+    return namespace;
+  }
+
+  int getPartitionIndex(NamespaceRecord namespace, String workflowId) {
+    return new WorkflowKey(namespace.getId(), workflowId)
+        .getPartitionIndex(topology.getPartitionCount());
+  }
+
+  PartitionArchive getArchive(NamespaceRecord namespace, String workflowId) {
+    return archives.getArchive(namespace, getPartitionIndex(namespace, workflowId));
+  }
+
+  /** Reads the newest copy of a run. */
+  CompletableFuture<Optional<ArchivedRun>> readRun(
+      NamespaceRecord namespace, String workflowId, String runId, CallContext context) {
+    PartitionArchive archive = getArchive(namespace, workflowId);
+    Supplier<CompletableFuture<Optional<Location>>> search =
+        () ->
+            archive
+                .findCandidates(workflowId, runId)
+                .thenCompose(
+                    candidates ->
+                        archive.runTask(
+                            (log, _) ->
+                                findRun(log, candidates.batchNumbers(), workflowId, runId)));
+    return limitTime(
+        context,
+        runWithMemory(context, BYTES_PER_SEARCH, search)
+            .thenCompose(
+                location ->
+                    location.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : readLocation(archive, location.get(), context)));
+  }
+
+  /** Names the cause before the client's deadline passes, if the store does not answer. */
+  <T> CompletableFuture<T> limitTime(CallContext context, CompletableFuture<T> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    ScheduledTask timeout =
+        runtime
+            .getControlLoop()
+            .schedule(
+                context.getReplyTime(),
+                () ->
+                    result.completeExceptionally(
+                        new ApiException(
+                            Code.UNAVAILABLE,
+                            "The object store of the archive has not answered before the call's deadline.")));
+    Futures.forwardResult(operation.whenComplete((_, _) -> timeout.cancel()), result);
+    return result;
+  }
+
+  private CompletableFuture<Optional<ArchivedRun>> readLocation(
+      PartitionArchive archive, Location location, CallContext context) {
+    return runWithMemory(
+        context,
+        2L * location.run().length(),
+        () ->
+            archive.runTask(
+                (log, _) -> Optional.of(log.readRun(location.batch(), location.run()))));
+  }
+
+  private <T> CompletableFuture<T> runWithMemory(
+      CallContext context, long byteCount, Supplier<CompletableFuture<T>> operation) {
+    Errors.requireBelowLimit(
+        "reads of archives that wait on this node",
+        budget.getWaitingCount(),
+        MAX_WAITING_READ_COUNT);
+    return context.runWithReservation(budget.reserveBytes(byteCount), operation);
+  }
+
+  /** A damaged batch can have any run, so it is an error unless another batch has this one. */
+  private static Optional<Location> findRun(
+      BatchLog log, List<Long> batchNumbers, String workflowId, String runId) {
+    ApiException damage = null;
+    for (long number : batchNumbers.reversed()) {
+      try {
+        BatchLog.Batch batch = log.readBatch(number);
+        for (Manifest.Run run : batch.manifest().runs()) {
+          if (run.runId().equals(runId) && run.workflowId().equals(workflowId)) {
+            return Optional.of(new Location(batch, run));
+          }
+        }
+      } catch (ApiException failure) {
+        if (!BatchLog.isDamage(failure)) {
+          throw failure;
+        }
+        damage = failure;
+      }
+    }
+    if (damage != null) {
+      throw damage;
+    }
+    return Optional.empty();
+  }
+}

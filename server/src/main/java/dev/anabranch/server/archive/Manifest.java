@@ -1,0 +1,65 @@
+package dev.anabranch.server.archive;
+
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.engine.state.Runs;
+import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The contents of one batch. Its JSON form is public: docs/archive.md describes it.
+ *
+ * @param failoverVersion with {@code originSequence}, the last transition that the batch reflects
+ */
+public record Manifest(
+    int formatVersion,
+    long failoverVersion,
+    long originSequence,
+    List<Run> runs,
+    List<Supersession> supersessions,
+    List<String> removedRunIds) {
+  static final int FORMAT_VERSION = 1;
+
+  /** A closed run. {@code offset} counts from the end of the manifest. */
+  public record Run(
+      String workflowId,
+      String runId,
+      String workflowType,
+      String taskQueue,
+      WorkflowExecutionStatus status,
+      long startTimeMillis,
+      long closeTimeMillis,
+      long historyLength,
+      int offset,
+      int length,
+      int checksum) {
+
+    public WorkflowExecutionInfo buildExecutionInfo() {
+      return WorkflowExecutionInfo.newBuilder()
+          .setExecution(Runs.toExecution(workflowId, runId))
+          .setType(WorkflowType.newBuilder().setName(workflowType))
+          .setTaskQueue(taskQueue)
+          .setStatus(status)
+          .setStartTime(Timestamps.fromMillis(startTimeMillis))
+          .setCloseTime(Timestamps.fromMillis(closeTimeMillis))
+          .setHistoryLength(historyLength)
+          .build();
+    }
+  }
+
+  /** A reopening or a reset has continued the run {@code runId} as {@code newRunId}. */
+  public record Supersession(String workflowId, String runId, String newRunId, long timeMillis) {}
+
+  /** Returns this manifest without the entries of the runs {@code runIds}. */
+  Manifest removeRuns(Set<String> runIds) {
+    return new Manifest(
+        formatVersion,
+        failoverVersion,
+        originSequence,
+        runs.stream().filter(run -> !runIds.contains(run.runId())).toList(),
+        supersessions.stream().filter(entry -> !runIds.contains(entry.newRunId())).toList(),
+        removedRunIds);
+  }
+}

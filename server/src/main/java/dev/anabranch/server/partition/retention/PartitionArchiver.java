@@ -1,0 +1,97 @@
+package dev.anabranch.server.partition.retention;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.archive.Archives;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.context.StateChange;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Runs a {@link NamespaceArchiver} for each namespace of a partition that has an archive. Confined
+ * to the session's loop.
+ */
+final class PartitionArchiver {
+  private static final byte[] EMPTY_VALUE = {};
+
+  private final WorkflowStore store;
+  private final Archives archives;
+  private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
+  private final Map<String, NamespaceArchiver> archiversByNamespaceId = new LinkedHashMap<>();
+
+  PartitionArchiver(
+      WorkflowStore store,
+      Archives archives,
+      BiFunction<String, TransitionId, AcknowledgementState> settlements) {
+    this.store = store;
+    this.archives = archives;
+    this.settlements = settlements;
+  }
+
+  /** Starts, replaces or stops the archiver of {@code namespace} according to its settings. */
+  void updateNamespace(NamespaceRecord namespace) {
+    NamespaceArchiver archiver = archiversByNamespaceId.get(namespace.getId());
+    if (archiver != null && !archiver.servesNamespace(namespace)) {
+      archiversByNamespaceId.remove(namespace.getId());
+      archiver.close();
+      archiver = null;
+    }
+    if (archiver == null && Archives.hasArchive(namespace)) {
+      archiver = new NamespaceArchiver(store, archives, namespace, settlements);
+      archiversByNamespaceId.put(namespace.getId(), archiver);
+      archiver.start();
+    }
+  }
+
+  /** Keeps the rows of open runs that a reset has created. Every namespace has them. */
+  void handleStateChange(StateChange change, KeyValueWriter writer) {
+    for (StateChange.RunChange runChange : change.runChanges()) {
+      RunRow oldRow = RunRow.findResetRow(change.key(), runChange.before());
+      RunRow newRow = RunRow.findResetRow(change.key(), runChange.after());
+      if (oldRow != null && !oldRow.equals(newRow)) {
+        writer.delete(oldRow.buildKey());
+        handleRowChange(oldRow, /* isAdded= */ false);
+      }
+      if (newRow != null && !newRow.equals(oldRow)) {
+        writer.put(newRow.buildKey(), EMPTY_VALUE);
+        handleRowChange(newRow, /* isAdded= */ true);
+      }
+    }
+  }
+
+  /** Call it in the task that stages the addition or the deletion of {@code row}. */
+  void handleRowChange(RunRow row, boolean isAdded) {
+    NamespaceArchiver archiver = archiversByNamespaceId.get(row.workflow().namespaceId());
+    if (archiver != null) {
+      archiver.handleRowChange(row, isAdded);
+    }
+  }
+
+  /** Completes with whether the run of {@code row} is archived, or needs no archiving. */
+  CompletableFuture<Boolean> checkArchived(RunRow row) {
+    NamespaceRecord namespace =
+        store.getContext().getDirectory().findById(row.workflow().namespaceId());
+    if (namespace == null || !Archives.hasArchive(namespace) || !row.isArchivable()) {
+      return completedFuture(true);
+    }
+    byte[] mark = RunRow.createMark(namespace.getSettings().getArchiveUrl());
+    return store.getSession().read(reader -> Arrays.equals(reader.get(row.buildKey()), mark));
+  }
+
+  /** Returns whether the archiver has passed {@code row}, and archives later runs before it. */
+  boolean hasPassedRow(RunRow row) {
+    NamespaceArchiver archiver = archiversByNamespaceId.get(row.workflow().namespaceId());
+    return archiver != null && archiver.hasPassedRow(row);
+  }
+
+  void close() {
+    archiversByNamespaceId.values().forEach(NamespaceArchiver::close);
+  }
+}
