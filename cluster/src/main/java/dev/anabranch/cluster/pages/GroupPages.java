@@ -2,6 +2,7 @@ package dev.anabranch.cluster.pages;
 
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 
+import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
@@ -174,7 +175,7 @@ public final class GroupPages {
    * Adds what may leave the queue to {@code batch}, each page once. Returns the number of pages.
    * Call {@link #removeBatchedWrites} after the flush.
    */
-  int addQueuedPages(long durablePosition, PageBatch batch) throws IOException {
+  int addQueuedPages(long durablePosition, BlockBatch batch) throws IOException {
     List<QueuedWrite> writes = listWritable(durablePosition);
     NavigableMap<Long, ByteString> contentByIndex = new TreeMap<>();
     for (QueuedWrite queued : writes) {
@@ -188,7 +189,7 @@ public final class GroupPages {
     }
     removeZerosAfterEnd(contentByIndex);
     for (PageSnapshot snapshot : snapshots) {
-      batch.flushPages();
+      batch.flushBlocks();
       snapshot.preservePages(contentByIndex.keySet(), batch);
     }
     file.writePages(contentByIndex, batch);

@@ -3,6 +3,7 @@ package dev.anabranch.cluster.pages;
 import static dev.anabranch.cluster.pages.PageFormat.BLOCK_BYTES;
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 
+import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.DirectChannels;
 import dev.anabranch.cluster.storage.Disk;
@@ -92,7 +93,7 @@ final class PageFile {
   }
 
   /** Adds the pages to {@code batch}. Flush that before any other write, sync or deletion. */
-  void writePages(SortedMap<Long, ByteString> contentByIndex, PageBatch batch) throws IOException {
+  void writePages(SortedMap<Long, ByteString> contentByIndex, BlockBatch batch) throws IOException {
     if (contentByIndex.isEmpty()) {
       return;
     }
@@ -102,7 +103,8 @@ final class PageFile {
       growFile(opened, contentByIndex.tailMap(pageCount));
     }
     for (Map.Entry<Long, ByteString> page : contentByIndex.entrySet()) {
-      batch.addPage(opened, page.getKey(), page.getValue());
+      ByteBuffer block = batch.addBlocks(opened, page.getKey() * BLOCK_BYTES, BLOCK_BYTES);
+      PageFormat.encodePage(page.getKey(), page.getValue(), block);
     }
   }
 

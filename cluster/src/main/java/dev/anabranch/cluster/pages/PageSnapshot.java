@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.pages;
 
+import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
@@ -62,7 +63,7 @@ public final class PageSnapshot implements PageReader, AutoCloseable {
   }
 
   /** Runs on the writer's thread. A failure ends only this snapshot. */
-  void preservePages(Set<Long> pageIndexes, PageBatch emptyBatch) {
+  void preservePages(Set<Long> pageIndexes, BlockBatch emptyBatch) {
     SortedMap<Long, ByteString> contentByFileIndex = new TreeMap<>();
     Map<Long, Long> addedIndexes = new HashMap<>();
     try {
@@ -75,7 +76,7 @@ public final class PageSnapshot implements PageReader, AutoCloseable {
         }
       }
       file.writePages(contentByFileIndex, emptyBatch);
-      emptyBatch.flushPages();
+      emptyBatch.flushBlocks();
       fileIndexesByPage.putAll(addedIndexes);
     } catch (IOException | CorruptPagesException | ApiException exception) {
       if (!isClosed) {

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.pages;
 
+import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
@@ -56,7 +57,7 @@ public final class PageStore implements AutoCloseable {
   private volatile boolean isUsed;
 
   private final Object writerLock = new Object();
-  private @Nullable PageBatch batch;
+  private @Nullable BlockBatch batch;
   private boolean isStopped;
 
   private PageStore(NodeRuntime runtime, Disk disk) {
@@ -147,7 +148,7 @@ public final class PageStore implements AutoCloseable {
   public void close() {
     synchronized (writerLock) {
       isStopped = true;
-      try (PageBatch _ = batch) {
+      try (BlockBatch _ = batch) {
         batch = null;
         for (GroupPages pages : groups.values()) {
           pages.getFile().closeFile();
@@ -215,12 +216,12 @@ public final class PageStore implements AutoCloseable {
     if (changedGroups.isEmpty()) {
       return;
     }
-    PageBatch pageBatch = batch != null ? batch : new PageBatch(disk.openBlockWriter());
+    BlockBatch pageBatch = batch != null ? batch : new BlockBatch(disk.openBlockWriter());
     batch = pageBatch;
     for (GroupPages pages : changedGroups) {
       writtenPages.increment(pages.addQueuedPages(durablePosition.getAsLong(), pageBatch));
     }
-    pageBatch.flushPages();
+    pageBatch.flushBlocks();
     changedGroups.forEach(GroupPages::removeBatchedWrites);
   }
 

@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.storage;
 
+import org.agrona.collections.IntHashSet;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -63,6 +65,9 @@ public final class SlotFile {
     }
   }
 
+  /** The pages of {@code slot} already hold the first {@code unchangedBytes} of {@code value}. */
+  public record ValueWrite(Slot slot, ByteString value, int unchangedBytes) {}
+
   /** The file grows only by what it can subtract from {@code availableBytes}. */
   public SlotFile(Disk disk, String path, AtomicLong availableBytes) {
     this.disk = disk;
@@ -99,21 +104,32 @@ public final class SlotFile {
     return (long) pageCount * PAGE_BYTES;
   }
 
-  /** Blocks. The slot's pages already hold the first {@code unchangedBytes} of {@code value}. */
-  public synchronized void writeValue(Slot slot, ByteString value, int unchangedBytes)
+  /** Blocks. Writes to one slot take effect in order. */
+  public synchronized void writeValues(List<ValueWrite> writes, BlockBatch batch)
       throws IOException {
     if (isDeleted) {
       return;
     }
     DiskFile target = file != null ? file : disk.openUncachedFile(path);
     file = target;
-    int offset = unchangedBytes - unchangedBytes % PAGE_BYTES;
-    ByteBuffer buffer = getBuffer(countStoredBytes(slot) - offset);
-    value.substring(offset).copyTo(buffer);
-    buffer.putInt(computeChecksum(slot, value));
-    // The buffer can hold a part of another value.
-    buffer.put(ZEROS, 0, buffer.remaining());
-    target.write(slot.getPosition() + offset, buffer.flip());
+    // Two slots are either equal or disjoint.
+    IntHashSet batchedFirstPages = new IntHashSet();
+    for (ValueWrite write : writes) {
+      Slot slot = write.slot;
+      if (batchedFirstPages.contains(slot.firstPage)) {
+        batch.flushBlocks();
+        batchedFirstPages.clear();
+      }
+      batchedFirstPages.add(slot.firstPage);
+      int offset = write.unchangedBytes - write.unchangedBytes % PAGE_BYTES;
+      ByteBuffer buffer =
+          batch.addBlocks(target, slot.getPosition() + offset, countStoredBytes(slot) - offset);
+      write.value.substring(offset).copyTo(buffer);
+      buffer.putInt(Checksums.computeCrc32c(write.value) + slot.generation);
+      // The buffer can hold a part of another value.
+      buffer.put(ZEROS, 0, buffer.remaining());
+    }
+    batch.flushBlocks();
   }
 
   /** Blocks for one read. */
@@ -122,7 +138,7 @@ public final class SlotFile {
     DiskFile source = file;
     if (source != null && source.read(slot.getPosition(), buffer) == buffer.limit()) {
       ByteString value = ByteString.copyFrom(buffer.flip(), slot.length);
-      if (buffer.getInt(slot.length) == computeChecksum(slot, value)) {
+      if (buffer.getInt(slot.length) == Checksums.computeCrc32c(value) + slot.generation) {
         return value;
       }
     }
@@ -174,11 +190,5 @@ public final class SlotFile {
     return byteCount <= REUSED_PAGE_COUNT * PAGE_BYTES
         ? REUSED_BUFFER.get().clear().limit(byteCount)
         : ByteBuffer.allocate(byteCount);
-  }
-
-  private static int computeChecksum(Slot slot, ByteString value) {
-    CRC32C checksum = new CRC32C();
-    value.asReadOnlyByteBufferList().forEach(checksum::update);
-    return (int) checksum.getValue() + slot.generation;
   }
 }

@@ -2,6 +2,7 @@ package dev.anabranch.cluster.pages;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
@@ -46,8 +47,8 @@ final class DiskBenchmark {
     var disk = new FileDisk(directory);
     List<PageFile> files =
         IntStream.range(0, FILE_COUNT).mapToObj(index -> new PageFile(disk, "" + index)).toList();
-    try (var batched = new PageBatch(disk.openBlockWriter());
-        var single = new PageBatch(new BlockWriter() {})) {
+    try (var batched = new BlockBatch(disk.openBlockWriter());
+        var single = new BlockBatch(new BlockWriter() {})) {
       for (int endIndex = 32; endIndex <= PAGES_PER_FILE; endIndex += 32) {
         writeRandomPages(files, endIndex, batched);
       }
@@ -98,7 +99,7 @@ final class DiskBenchmark {
         switchLatencies);
   }
 
-  private void measureWrites(String name, List<PageFile> files, PageBatch batch)
+  private void measureWrites(String name, List<PageFile> files, BlockBatch batch)
       throws IOException {
     long startNanos = getCpuNanos();
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -118,7 +119,7 @@ final class DiskBenchmark {
     printCpu("read of four pages", startNanos, readCount);
   }
 
-  private void writeRandomPages(List<PageFile> files, int endIndex, PageBatch batch)
+  private void writeRandomPages(List<PageFile> files, int endIndex, BlockBatch batch)
       throws IOException {
     ByteString content = ByteString.copyFromUtf8("x".repeat(3000));
     for (PageFile file : files) {
@@ -128,7 +129,7 @@ final class DiskBenchmark {
           .forEach(index -> contentByIndex.put(index, content));
       file.writePages(contentByIndex, batch);
     }
-    batch.flushPages();
+    batch.flushBlocks();
   }
 
   private static long getCpuNanos() {

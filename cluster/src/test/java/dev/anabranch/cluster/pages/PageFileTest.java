@@ -3,6 +3,7 @@ package dev.anabranch.cluster.pages;
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.FileDisk;
 import java.io.IOException;
@@ -28,7 +29,7 @@ final class PageFileTest {
       expectedByFile.put(new PageFile(disk, name), new MemoryPages());
     }
 
-    try (var batch = new PageBatch(disk.openBlockWriter())) {
+    try (var batch = new BlockBatch(disk.openBlockWriter())) {
       for (int endIndex = 100; endIndex <= 1000; endIndex += 100) {
         for (var entry : expectedByFile.entrySet()) {
           SortedMap<Long, ByteString> contentByIndex = new TreeMap<>();
@@ -40,7 +41,7 @@ final class PageFileTest {
           }
           entry.getKey().writePages(contentByIndex, batch);
         }
-        batch.flushPages();
+        batch.flushBlocks();
       }
     }
 
@@ -61,9 +62,9 @@ final class PageFileTest {
     LongStream.range(5, 305)
         .forEach(index -> contentByIndex.put(index, write.getPageContent(index)));
     var written = new PageFile(new FileDisk(directory), "1");
-    try (var batch = new PageBatch(new FileDisk(directory).openBlockWriter())) {
+    try (var batch = new BlockBatch(new FileDisk(directory).openBlockWriter())) {
       written.writePages(contentByIndex, batch);
-      batch.flushPages();
+      batch.flushBlocks();
     }
     written.syncFile();
     written.closeFile();

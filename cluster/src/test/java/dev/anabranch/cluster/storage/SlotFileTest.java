@@ -1,5 +1,9 @@
 package dev.anabranch.cluster.storage;
 
+import dev.anabranch.cluster.storage.SlotFile.ValueWrite;
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -26,11 +30,37 @@ final class SlotFileTest {
   private final Random random = new Random(1);
   private Path path;
   private SlotFile file;
+  private BlockBatch batch;
 
   @BeforeEach
   void createFile(@TempDir Path directory) {
     path = directory.resolve("slots");
     file = new SlotFile(new FileDisk(directory), "slots", availableBytes);
+    batch = new BlockBatch(new FileDisk(directory).openBlockWriter());
+  }
+
+  @AfterEach
+  void closeBatch() throws IOException {
+    batch.close();
+  }
+
+  @Test
+  void oneBatchWritesManyValuesAndReusedSlotsInOrder() throws IOException {
+    Slot[] slots = new Slot[50];
+    ByteString[] values = new ByteString[slots.length];
+    List<ValueWrite> writes = new ArrayList<>();
+    for (int round = 0; round < 400; round++) {
+      int index = round < slots.length ? round : random.nextInt(slots.length);
+      values[index] = createValue(1 + random.nextInt(60_000));
+      slots[index] = file.allocateSlot(values[index].size(), slots[index]);
+      writes.add(new ValueWrite(slots[index], values[index], 0));
+    }
+
+    file.writeValues(writes, batch);
+
+    for (int index = 0; index < slots.length; index++) {
+      assertThat(file.readValue(slots[index]).equals(values[index])).isTrue();
+    }
   }
 
   @Test
@@ -48,7 +78,7 @@ final class SlotFileTest {
       values[index] = prefix.concat(createValue(1 + random.nextInt(3_000)));
       slots[index] = file.allocateSlot(values[index].size(), previous);
       boolean isAppend = previous != null && previous.firstPage() == slots[index].firstPage();
-      file.writeValue(slots[index], values[index], isAppend ? prefix.size() : 0);
+      writeValue(slots[index], values[index], isAppend ? prefix.size() : 0);
     }
 
     assertThat(Files.size(path)).isLessThan(3L * slots.length * 65_536);
@@ -57,7 +87,7 @@ final class SlotFileTest {
   @Test
   void lostWriteDoesNotReturnThePreviousValue() throws IOException {
     Slot first = file.allocateSlot(100, null);
-    file.writeValue(first, createValue(100), 0);
+    writeValue(first, createValue(100), 0);
 
     Slot second = file.allocateSlot(100, first);
 
@@ -68,7 +98,7 @@ final class SlotFileTest {
   @Test
   void corruptOrTruncatedValueIsNotReturned() throws IOException {
     Slot slot = file.allocateSlot(10_000, null);
-    file.writeValue(slot, createValue(10_000), 0);
+    writeValue(slot, createValue(10_000), 0);
     byte[] content = Files.readAllBytes(path);
 
     Files.write(path, Arrays.copyOf(content, 8_192));
@@ -85,7 +115,7 @@ final class SlotFileTest {
     for (int index = 0; index < 8; index++) {
       slot = file.allocateSlot(SlotFile.MAX_VALUE_BYTES, null);
     }
-    file.writeValue(slot, createValue(SlotFile.MAX_VALUE_BYTES), 0);
+    writeValue(slot, createValue(SlotFile.MAX_VALUE_BYTES), 0);
 
     assertThat(Files.size(path)).isEqualTo(LIMIT_BYTES);
     assertThat(file.allocateSlot(1, null)).isNull();
@@ -116,6 +146,10 @@ final class SlotFileTest {
     String pageCount =
         Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/self/statm"))).get(1);
     return Long.parseLong(pageCount) * DirectChannels.BLOCK_BYTES;
+  }
+
+  private void writeValue(Slot slot, ByteString value, int unchangedBytes) throws IOException {
+    file.writeValues(List.of(new ValueWrite(slot, value, unchangedBytes)), batch);
   }
 
   private ByteString createValue(int byteCount) {

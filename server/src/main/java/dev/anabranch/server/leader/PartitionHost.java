@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader;
 
+import java.io.UncheckedIOException;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -23,19 +24,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 
 /** Opens a {@link PartitionLeader} for each partition session of a node. */
-public final class PartitionHost {
+public final class PartitionHost implements AutoCloseable {
   private final List<Function<Partition, ? extends GroupLeader>> serviceFactories =
       new CopyOnWriteArrayList<>();
   private final LeaderEndpoint<PartitionLeader> endpoint;
   private final NamespaceDirectory directory;
+  private final DiskCacheDirectory cacheDirectory;
 
   /** Registers the partition service with the router. Call it before the node starts. */
   public PartitionHost(
       ReplicationContext node, PartitionOptions options, Disk disk, Archives archives)
       throws IOException {
     directory = node.directory();
-    var cacheDirectory =
-        new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime().getMeterRegistry());
+    cacheDirectory =
+        new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime());
     PartitionContext context =
         new PartitionContext(node.runtime(), node.directory(), options, cacheDirectory, archives);
     List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;
@@ -47,6 +49,15 @@ public final class PartitionHost {
     PartitionReplication.registerMethods(endpoint, PartitionLeader::getReplication);
     ReconciliationControl.registerMethods(endpoint, PartitionLeader::getReconciliation);
     PartitionRetention.registerMethods(endpoint, PartitionLeader::getRetention);
+  }
+
+  @Override
+  public void close() {
+    try {
+      cacheDirectory.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot close the writer of the disk cache", exception);
+    }
   }
 
   public NamespaceDirectory getDirectory() {

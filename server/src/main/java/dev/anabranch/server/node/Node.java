@@ -70,6 +70,7 @@ public final class Node implements AutoCloseable {
   private final EventLoop controlLoop;
   private final PeerTransport transport;
   private final ReplicaHost replicaHost;
+  private final PartitionHost partitionHost;
   private final Membership membership;
   private final FailoverModule failover;
   private final Archives archives;
@@ -111,7 +112,7 @@ public final class Node implements AutoCloseable {
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     archives = createArchives(config, environment);
-    PartitionHost partitionHost = createPartitionHost(config, environment);
+    partitionHost = createPartitionHost(config, environment);
     workflowApi =
         new WorkflowApi(
             runtime,
@@ -294,7 +295,9 @@ public final class Node implements AutoCloseable {
   /** Closes the node's files. Stop the runtime first. */
   @Override
   public void close() {
-    replicaHost.close();
+    try (partitionHost) {
+      replicaHost.close();
+    }
   }
 
   private static PartitionOptions createPartitionOptions(

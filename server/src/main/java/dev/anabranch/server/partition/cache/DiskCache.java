@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition.cache;
 
+import dev.anabranch.cluster.storage.SlotFile.ValueWrite;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.SlotFile;
@@ -69,7 +71,11 @@ final class DiskCache {
     }
   }
 
-  private record Write(EncodedWorkflow workflow, ByteString value, Slot slot, int unchangedBytes) {}
+  private record Write(EncodedWorkflow workflow, ByteString value, Slot slot, int unchangedBytes) {
+    ValueWrite toValueWrite() {
+      return new ValueWrite(slot, value, unchangedBytes);
+    }
+  }
 
   private record Read(WorkflowEntry entry, int eventBytes) {
     static Read parseWorkflow(EncodedWorkflow workflow) {
@@ -206,7 +212,7 @@ final class DiskCache {
   private void startBatch() {
     List<Write> batch = nextBatch;
     nextBatch = new ArrayList<>();
-    getExecutor()
+    context.getDiskCacheDirectory().getWriteExecutor()
         .execute(
             () -> {
               boolean isWritten = tryWriteBatch(batch);
@@ -216,9 +222,7 @@ final class DiskCache {
 
   private boolean tryWriteBatch(List<Write> batch) {
     try {
-      for (Write write : batch) {
-        file.writeValue(write.slot, write.value, write.unchangedBytes);
-      }
+      context.getDiskCacheDirectory().writeValues(file, Lists.transform(batch, Write::toValueWrite));
       return true;
     } catch (IOException exception) {
       logFailure("write", exception);
