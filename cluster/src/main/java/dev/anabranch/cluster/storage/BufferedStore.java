@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Collects batches in memory, and writes them to another store as one sorted batch when they reach
+ * Collects batches in memory, and writes them to another store as one batch when they reach
  * a size. A commit then costs its loop no native call, a row that each commit replaces is inserted
  * once, and a read waits for no write. See journal/cold-steps.md.
  *

@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.storage;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Bytes;
@@ -19,7 +21,7 @@ final class ExtentBatch implements KeyValueWriter {
   private final KeyValueReader base;
   private final AppendableStore.AppendingWriter writer;
   private final ExtentLayout layout;
-  private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
+  private final Map<HashedKey, Change> changes = new LinkedHashMap<>();
   private final List<KeyRange> deletedRanges = new ArrayList<>();
 
   /** Records to append, either to the stored extent or to {@code rewritten}. */
@@ -73,18 +75,19 @@ final class ExtentBatch implements KeyValueWriter {
       }
     }
     byte[] lastExtentKey = layout.findExtentKey(endKey);
+    var range = new KeyRange(startKey, endKey);
     changes
-        .subMap(startKey, endKey)
         .keySet()
-        .removeIf(extentKey -> !Arrays.equals(extentKey, lastExtentKey));
-    deletedRanges.add(new KeyRange(startKey, endKey));
+        .removeIf(key -> range.contains(key.getBytes()) && !Arrays.equals(key.getBytes(), lastExtentKey));
+    deletedRanges.add(range);
   }
 
   /** Writes the extents. Returns the keys of those that may have lost their last plain row. */
   List<byte[]> finishBatch() {
     List<byte[]> emptiedKeys = new ArrayList<>(0);
     changes.forEach(
-        (extentKey, change) -> {
+        (hashedKey, change) -> {
+          byte[] extentKey = hashedKey.getBytes();
           if (change.rewritten == null) {
             appendRecords(extentKey, change);
           } else {
@@ -164,6 +167,6 @@ final class ExtentBatch implements KeyValueWriter {
   }
 
   private Change getChange(byte[] extentKey) {
-    return changes.computeIfAbsent(extentKey, _ -> new Change());
+    return changes.computeIfAbsent(new HashedKey(extentKey), _ -> new Change());
   }
 }

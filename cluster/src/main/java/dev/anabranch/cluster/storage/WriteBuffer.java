@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.storage;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Iterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,19 +14,31 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes of consecutive batches, in key order. One thread writes at a time, and any may read.
+ * The writes of consecutive batches. One thread writes at a time, and any may read.
  *
  * <p>Each write has the sequence number of its batch, so a view ignores later batches. A range
  * deletion turns the buffered rows in it into deletions, and beyond that hides only older layers.
  */
 final class WriteBuffer implements KeyValueWriter {
-  private final NavigableMap<byte[], Version> rows =
-      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+  private static final int EXPECTED_ROW_COUNT = 1024;
+
+  private final Map<HashedKey, Row> rows = new ConcurrentHashMap<>(EXPECTED_ROW_COUNT);
+  private final LazyIndex<Row> index = new LazyIndex<>(row -> row.key);
   private final Queue<RangeDeletion> rangeDeletions = new ConcurrentLinkedQueue<>();
   private volatile long batchCount;
 
   /** A null {@code value} is a deletion. */
   private record Version(long sequence, byte @Nullable [] value, @Nullable Version previous) {}
+
+  private static final class Row {
+    final byte[] key;
+    volatile Version latest;
+
+    Row(byte[] key, Version latest) {
+      this.key = key;
+      this.latest = latest;
+    }
+  }
 
   private record RangeDeletion(long sequence, KeyRange range) {}
 
@@ -40,7 +54,7 @@ final class WriteBuffer implements KeyValueWriter {
 
   @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {
-    rows.subMap(startKey, endKey).keySet().forEach(this::delete);
+    index.iterateRows(startKey, endKey, false).forEachRemaining(row -> delete(row.key));
     rangeDeletions.add(new RangeDeletion(batchCount, new KeyRange(startKey, endKey)));
   }
 
@@ -54,12 +68,13 @@ final class WriteBuffer implements KeyValueWriter {
   void replayWrites(KeyValueWriter writer) {
     rangeDeletions.forEach(
         deletion -> writer.deleteRange(deletion.range.startKey(), deletion.range.endKey()));
-    rows.forEach(
-        (key, version) -> {
-          if (version.value == null) {
-            writer.delete(key);
+    index.visitRows(
+        row -> {
+          byte[] value = row.latest.value;
+          if (value == null) {
+            writer.delete(row.key);
           } else {
-            writer.put(key, version.value);
+            writer.put(row.key, value);
           }
         });
   }
@@ -71,9 +86,13 @@ final class WriteBuffer implements KeyValueWriter {
   }
 
   private void addVersion(byte[] key, byte @Nullable [] value) {
-    Version previous = rows.putIfAbsent(key, new Version(batchCount, value, null));
-    if (previous != null) {
-      rows.put(key, new Version(batchCount, value, previous));
+    var row = new Row(key, new Version(batchCount, value, null));
+    Row existing = rows.putIfAbsent(new HashedKey(key), row);
+    if (existing == null) {
+      index.addRow(row);
+    } else {
+      Version previous = existing.latest;
+      existing.latest = new Version(batchCount, value, previous);
     }
   }
 
@@ -88,7 +107,7 @@ final class WriteBuffer implements KeyValueWriter {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      Version version = findVisibleVersion(rows.get(key));
+      Version version = findVisibleVersion(rows.get(new HashedKey(key)));
       if (version != null) {
         return version.value;
       }
@@ -98,7 +117,7 @@ final class WriteBuffer implements KeyValueWriter {
     @Override
     public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
       if (Arrays.compareUnsigned(startKey, endKey) < 0) {
-        Merge merge = new Merge(rows.subMap(startKey, true, endKey, false), 1, visitor);
+        Merge merge = new Merge(index.iterateRows(startKey, endKey, false), 1, visitor);
         base.scan(startKey, endKey, merge);
         merge.visitBufferedRows(null);
       }
@@ -108,14 +127,14 @@ final class WriteBuffer implements KeyValueWriter {
     public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
       if (Arrays.compareUnsigned(startKey, endKey) < 0) {
         Merge merge =
-            new Merge(rows.subMap(startKey, true, endKey, false).descendingMap(), -1, visitor);
+            new Merge(index.iterateRows(startKey, endKey, true), -1, visitor);
         base.scanReverse(startKey, endKey, merge);
         merge.visitBufferedRows(null);
       }
     }
 
-    private @Nullable Version findVisibleVersion(@Nullable Version latest) {
-      Version version = latest;
+    private @Nullable Version findVisibleVersion(@Nullable Row row) {
+      Version version = row == null ? null : row.latest;
       while (version != null && version.sequence >= visibleCount) {
         version = version.previous;
       }
@@ -131,13 +150,13 @@ final class WriteBuffer implements KeyValueWriter {
 
     /** Receives the rows of the base, and inserts the buffered rows among them. */
     private final class Merge implements SliceVisitor {
-      private final PeekingIterator<Map.Entry<byte[], Version>> bufferedRows;
+      private final PeekingIterator<Row> bufferedRows;
       private final int direction;
       private final RowVisitor visitor;
       private boolean isStopped;
 
-      Merge(Map<byte[], Version> range, int direction, RowVisitor visitor) {
-        this.bufferedRows = Iterators.peekingIterator(range.entrySet().iterator());
+      Merge(Iterator<Row> range, int direction, RowVisitor visitor) {
+        this.bufferedRows = Iterators.peekingIterator(range);
         this.direction = direction;
         this.visitor = visitor;
       }
@@ -153,12 +172,12 @@ final class WriteBuffer implements KeyValueWriter {
       @CanIgnoreReturnValue
       boolean visitBufferedRows(byte @Nullable [] lastKey) {
         while (!isStopped && bufferedRows.hasNext()) {
-          byte[] key = bufferedRows.peek().getKey();
+          byte[] key = bufferedRows.peek().key;
           int order = lastKey == null ? -1 : direction * Arrays.compareUnsigned(key, lastKey);
           if (order > 0) {
             return false;
           }
-          Version version = findVisibleVersion(bufferedRows.next().getValue());
+          Version version = findVisibleVersion(bufferedRows.next());
           isStopped =
               version != null && version.value != null && !visitor.visit(key, version.value);
           if (order == 0) {
