@@ -144,7 +144,7 @@ public final class HeadWriter {
       head.needsTimer = false;
     }
     if (head.needsRow || (isSealed && entry.getBytesSinceHead() > 0)) {
-      writeRow(entry);
+      writeRow(entry, isWaiting(head));
     }
     head.isChanged = false;
     head.needsRow = false;
@@ -159,12 +159,12 @@ public final class HeadWriter {
     }
   }
 
-  private void writeRow(WorkflowEntry entry) {
+  private void writeRow(WorkflowEntry entry, boolean isWaiting) {
     byte[] headKey = WorkflowRows.getHeadKey(entry.getKey());
     if (entry.getTree().isEmpty() && !entry.getHead().getReconciling()) {
       session.delete(headKey);
     } else {
-      packer.requestPackingIfDue(entry.getKey(), entry.getHeadBuilder());
+      packer.requestPackingIfDue(entry.getKey(), entry.getHeadBuilder(), isWaiting);
       byte[] row = entry.buildHeadRow().toByteArray();
       session.put(headKey, row);
       entry.countHeadElements(row);
@@ -186,6 +186,13 @@ public final class HeadWriter {
     RunState run = state.getRun();
     return (run.hasCloseEvent() || (!run.hasWorkflowTask() && run.getActivitiesCount() == 0))
         && state.getSerializedSize() <= MAX_PROMPTLY_SEALED_STATE_BYTES;
+  }
+
+  /** Returns whether the run is open, and is not expected to take another step soon. */
+  private static boolean isWaiting(PendingHead head) {
+    WorkflowState state = head.entry.getState();
+    return !state.getRun().hasCloseEvent()
+        && (head.idleSweepCount > MAX_IDLE_SWEEP_COUNT || (isIdle(state) && !head.entry.isBusy()));
   }
 
   private boolean isDeadlineNear(WorkflowEntry entry) {

@@ -1,16 +1,20 @@
 package dev.anabranch.server.partition.context;
 
 /**
- * How transitions move to history blocks. Tests choose small values.
+ * When and how transitions move to history blocks. Packing pays off only for a long history that is
+ * stored for long, and slows all others. See journal/history-blocks.md. Tests choose small values.
  *
- * @param minBytes the size of a workflow's new transitions at which they are packed
+ * @param firstBytes the size of a workflow's transitions at which they are first packed
+ * @param intervalBytes the size of its new transitions at which they are packed again
  * @param maxBlockPageCount a power of two up to 16
+ * @param requiresWaitingRun whether packing is deferred until an open run waits
  */
-public record PackingOptions(int minBytes, int maxBlockPageCount) {
-  /**
-   * Packs only after 2 GiB, which is in effect never. At 32 KiB, RocksDB holds a seventh of the
-   * bytes of long histories, but a cold step costs 25% more CPU. Use that where compactions of long
-   * histories saturate the disk. See journal/history-blocks.md.
-   */
-  public static final PackingOptions DEFAULTS = new PackingOptions(Integer.MAX_VALUE, 16);
+public record PackingOptions(
+    int firstBytes, int intervalBytes, int maxBlockPageCount, boolean requiresWaitingRun) {
+  public static final PackingOptions DEFAULTS = new PackingOptions(128 << 10, 32 << 10, 16, true);
+
+  /** Packs every workflow after each {@code intervalBytes}. */
+  public PackingOptions(int intervalBytes, int maxBlockPageCount) {
+    this(intervalBytes, intervalBytes, maxBlockPageCount, false);
+  }
 }

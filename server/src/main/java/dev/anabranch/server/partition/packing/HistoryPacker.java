@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition.packing;
 
+import dev.anabranch.server.partition.context.PackingOptions;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
@@ -55,13 +56,20 @@ public final class HistoryPacker {
     freeAbandonedPages();
   }
 
-  /** Call it just before {@code head} is staged, which it can change. */
-  public void requestPackingIfDue(WorkflowKey key, WorkflowHead.Builder head) {
+  /**
+   * Call it just before {@code head} is staged, which it can change.
+   *
+   * @param isWaiting whether the run is open, and is not expected to take another step soon
+   */
+  public void requestPackingIfDue(WorkflowKey key, WorkflowHead.Builder head, boolean isWaiting) {
+    PackingOptions options = context.getOptions().packing();
+    int minBytes = head.getPackingStarted() ? options.intervalBytes() : options.firstBytes();
     // A node of an earlier release could not apply a write of pages.
-    if (head.getUnpackedBytes() >= context.getOptions().packing().minBytes()
+    if (head.getUnpackedBytes() >= minBytes
+ && (isWaiting || !options.requiresWaitingRun())
         && context.getDirectory().getFormatVersion() >= FormatVersions.VERSION_4
         && requestedKeys.size() < MAX_REQUEST_COUNT) {
-      head.clearUnpackedBytes();
+      head.clearUnpackedBytes().setPackingStarted(true);
       requestedKeys.add(key);
       scheduleBatch();
     }
