@@ -23,12 +23,12 @@ import org.slf4j.LoggerFactory;
  * buffered and readable if that write fails, and the next drain repeats it.
  */
 public final class BufferedStore implements KeyValueStore {
-  public static final int DEFAULT_BUFFER_BYTES = 256 << 10;
+  public static final int DEFAULT_BUFFER_BYTES = 1 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BufferedStore.class);
 
   /** A writer that finds this many times the buffer size waits for the target. */
-  private static final int STALL_FACTOR = 64;
+  private static final int STALL_FACTOR = 16;
 
   /** Far above what the other writers can have added before they wait. */
   private static final int PRIORITY_STALL_FACTOR = 16 * STALL_FACTOR;

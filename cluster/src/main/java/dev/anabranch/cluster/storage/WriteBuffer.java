@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * deletion turns the buffered rows in it into deletions, and beyond that hides only older layers.
  */
 final class WriteBuffer implements KeyValueWriter {
-  private static final int EXPECTED_ROW_COUNT = 1024;
+  private static final int EXPECTED_ROW_COUNT = 4096;
 
   private final Map<HashedKey, Row> rows = new ConcurrentHashMap<>(EXPECTED_ROW_COUNT);
   private final LazyIndex<Row> index = new LazyIndex<>(row -> row.key);
