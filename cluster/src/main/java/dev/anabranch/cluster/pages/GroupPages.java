@@ -2,9 +2,9 @@ package dev.anabranch.cluster.pages;
 
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 
-import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.BlockBatch;
 import dev.anabranch.protocol.ApiException;
 import java.io.IOException;
 import java.util.ArrayDeque;

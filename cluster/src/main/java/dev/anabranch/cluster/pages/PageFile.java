@@ -3,8 +3,8 @@ package dev.anabranch.cluster.pages;
 import static dev.anabranch.cluster.pages.PageFormat.BLOCK_BYTES;
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 
-import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.BlockBatch;
 import dev.anabranch.cluster.storage.DirectChannels;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;

@@ -1,9 +1,9 @@
 package dev.anabranch.cluster.pages;
 
-import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.BlockBatch;
 import dev.anabranch.protocol.ApiException;
 import java.io.IOException;
 import java.util.BitSet;

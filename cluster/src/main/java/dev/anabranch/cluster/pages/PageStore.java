@@ -1,10 +1,10 @@
 package dev.anabranch.cluster.pages;
 
-import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.BlockBatch;
 import dev.anabranch.cluster.storage.Disk;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;

@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Collects batches in memory, and writes them to another store as one batch when they reach
- * a size. A commit then costs its loop no native call, a row that each commit replaces is inserted
- * once, and a read waits for no write. See journal/cold-steps.md.
+ * Collects batches in memory, and writes them to another store as one batch when they reach a size.
+ * A commit then costs its loop no native call, a row that each commit replaces is inserted once,
+ * and a read waits for no write. See journal/cold-steps.md.
  *
  * <p>Whole batches are passed on in order, so a crash still keeps a prefix of them. They stay
  * buffered and readable if that write fails, and the next drain repeats it.

@@ -1,10 +1,10 @@
 package dev.anabranch.cluster.storage;
 
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.ByteOutput;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** The checksum of log records, segment headers and value files. */

@@ -1,16 +1,14 @@
 package dev.anabranch.cluster.storage;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +76,8 @@ final class ExtentBatch implements KeyValueWriter {
     var range = new KeyRange(startKey, endKey);
     changes
         .keySet()
-        .removeIf(key -> range.contains(key.getBytes()) && !Arrays.equals(key.getBytes(), lastExtentKey));
+        .removeIf(
+            key -> range.contains(key.getBytes()) && !Arrays.equals(key.getBytes(), lastExtentKey));
     deletedRanges.add(range);
   }
 

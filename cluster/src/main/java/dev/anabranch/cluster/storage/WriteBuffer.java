@@ -1,16 +1,14 @@
 package dev.anabranch.cluster.storage;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,8 +124,7 @@ final class WriteBuffer implements KeyValueWriter {
     @Override
     public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
       if (Arrays.compareUnsigned(startKey, endKey) < 0) {
-        Merge merge =
-            new Merge(index.iterateRows(startKey, endKey, true), -1, visitor);
+        Merge merge = new Merge(index.iterateRows(startKey, endKey, true), -1, visitor);
         base.scanReverse(startKey, endKey, merge);
         merge.visitBufferedRows(null);
       }

@@ -2,10 +2,10 @@ package dev.anabranch.cluster.pages;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
+import dev.anabranch.cluster.storage.BlockBatch;
 import dev.anabranch.cluster.storage.BlockWriter;
 import dev.anabranch.cluster.storage.FileDisk;
 import dev.anabranch.cluster.wal.LogPosition;

@@ -3,8 +3,8 @@ package dev.anabranch.cluster.pages;
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.cluster.storage.BlockBatch;
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.BlockBatch;
 import dev.anabranch.cluster.storage.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;

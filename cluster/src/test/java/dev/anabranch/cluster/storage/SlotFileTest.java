@@ -1,22 +1,22 @@
 package dev.anabranch.cluster.storage;
 
-import dev.anabranch.cluster.storage.SlotFile.ValueWrite;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.SlotFile.Slot;
+import dev.anabranch.cluster.storage.SlotFile.ValueWrite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;

@@ -1,6 +1,5 @@
 package dev.anabranch.server.leader;
 
-import java.io.UncheckedIOException;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -18,6 +17,7 @@ import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.context.PartitionOptions;
 import dev.anabranch.server.partition.retention.PartitionRetention;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,8 +36,7 @@ public final class PartitionHost implements AutoCloseable {
       ReplicationContext node, PartitionOptions options, Disk disk, Archives archives)
       throws IOException {
     directory = node.directory();
-    cacheDirectory =
-        new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime());
+    cacheDirectory = new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime());
     PartitionContext context =
         new PartitionContext(node.runtime(), node.directory(), options, cacheDirectory, archives);
     List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;

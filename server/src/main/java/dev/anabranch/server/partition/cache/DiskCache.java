@@ -1,11 +1,11 @@
 package dev.anabranch.server.partition.cache;
 
-import dev.anabranch.cluster.storage.SlotFile.ValueWrite;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.SlotFile;
 import dev.anabranch.cluster.storage.SlotFile.Slot;
+import dev.anabranch.cluster.storage.SlotFile.ValueWrite;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.entry.EncodedWorkflow;
@@ -212,7 +212,9 @@ final class DiskCache {
   private void startBatch() {
     List<Write> batch = nextBatch;
     nextBatch = new ArrayList<>();
-    context.getDiskCacheDirectory().getWriteExecutor()
+    context
+        .getDiskCacheDirectory()
+        .getWriteExecutor()
         .execute(
             () -> {
               boolean isWritten = tryWriteBatch(batch);
@@ -222,7 +224,9 @@ final class DiskCache {
 
   private boolean tryWriteBatch(List<Write> batch) {
     try {
-      context.getDiskCacheDirectory().writeValues(file, Lists.transform(batch, Write::toValueWrite));
+      context
+          .getDiskCacheDirectory()
+          .writeValues(file, Lists.transform(batch, Write::toValueWrite));
       return true;
     } catch (IOException exception) {
       logFailure("write", exception);

@@ -143,8 +143,12 @@ public final class HeadWriter {
       head.needsRow |= isIdle ? timers.resetRow(entry) : timers.updateRow(entry);
       head.needsTimer = false;
     }
+    if ((head.needsRow || isSealed) && !entry.getTree().isEmpty()) {
+      head.needsRow |=
+          packer.requestPackingIfDue(entry.getKey(), entry.getHeadBuilder(), isWaiting(head));
+    }
     if (head.needsRow || (isSealed && entry.getBytesSinceHead() > 0)) {
-      writeRow(entry, isWaiting(head));
+      writeRow(entry);
     }
     head.isChanged = false;
     head.needsRow = false;
@@ -159,12 +163,11 @@ public final class HeadWriter {
     }
   }
 
-  private void writeRow(WorkflowEntry entry, boolean isWaiting) {
+  private void writeRow(WorkflowEntry entry) {
     byte[] headKey = WorkflowRows.getHeadKey(entry.getKey());
     if (entry.getTree().isEmpty() && !entry.getHead().getReconciling()) {
       session.delete(headKey);
     } else {
-      packer.requestPackingIfDue(entry.getKey(), entry.getHeadBuilder(), isWaiting);
       byte[] row = entry.buildHeadRow().toByteArray();
       session.put(headKey, row);
       entry.countHeadElements(row);

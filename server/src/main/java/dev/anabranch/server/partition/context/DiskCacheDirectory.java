@@ -1,19 +1,18 @@
 package dev.anabranch.server.partition.context;
 
-import java.nio.channels.ClosedChannelException;
+import com.google.common.base.Suppliers;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.BlockBatch;
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.concurrent.Executor;
-import java.util.List;
-import java.io.Closeable;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.SlotFile;
-import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a node's {@code DiskCache}s, their common size limit, and the thread that writes
@@ -35,8 +34,12 @@ public final class DiskCacheDirectory implements Closeable {
     this.availableBytes = new AtomicLong(limitBytes);
     this.writeExecutor = Suppliers.memoize(() -> runtime.createSerialExecutor("cache-writer"));
     deleteFiles(disk);
-    runtime.getMeterRegistry().gauge(
-        "anabranch.partition.disk.cache.bytes", availableBytes, bytes -> limitBytes - bytes.get());
+    runtime
+        .getMeterRegistry()
+        .gauge(
+            "anabranch.partition.disk.cache.bytes",
+            availableBytes,
+            bytes -> limitBytes - bytes.get());
   }
 
   public static void deleteFiles(Disk disk) throws IOException {

@@ -1,12 +1,12 @@
 package dev.anabranch.server.partition.packing;
 
-import dev.anabranch.server.partition.context.PackingOptions;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.server.partition.context.PackingOptions;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.PageAllocator;
@@ -57,22 +57,25 @@ public final class HistoryPacker {
   }
 
   /**
-   * Call it just before {@code head} is staged, which it can change.
+   * Returns whether it has changed {@code head}, which the caller must then stage.
    *
    * @param isWaiting whether the run is open, and is not expected to take another step soon
    */
-  public void requestPackingIfDue(WorkflowKey key, WorkflowHead.Builder head, boolean isWaiting) {
+  public boolean requestPackingIfDue(
+      WorkflowKey key, WorkflowHead.Builder head, boolean isWaiting) {
     PackingOptions options = context.getOptions().packing();
     int minBytes = head.getPackingStarted() ? options.intervalBytes() : options.firstBytes();
     // A node of an earlier release could not apply a write of pages.
     if (head.getUnpackedBytes() >= minBytes
- && (isWaiting || !options.requiresWaitingRun())
+        && (isWaiting || !options.requiresWaitingRun())
         && context.getDirectory().getFormatVersion() >= FormatVersions.VERSION_4
         && requestedKeys.size() < MAX_REQUEST_COUNT) {
       head.clearUnpackedBytes().setPackingStarted(true);
       requestedKeys.add(key);
       scheduleBatch();
+      return true;
     }
+    return false;
   }
 
   /**
