@@ -8,7 +8,7 @@ import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
 import io.temporal.api.enums.v1.VersioningBehavior;
 
 /**
- * The behaviour of a simulated worker.
+ * The behavior of a simulated worker.
  *
  * @param pollerCount the number of concurrent polls of each queue
  * @param cacheSize the number of cached runs. Zero disables sticky queues.

@@ -18,7 +18,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each test asserts the right answer to a case of the README's known issues. */
+/** Each test asserts the right answer to a case in which safety makes the server wait. */
 class OpenBugsTest {
 
   private final Scenario scenario =

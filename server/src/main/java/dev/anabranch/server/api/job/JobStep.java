@@ -4,7 +4,7 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 
-/** The behaviour of one type of job. */
+/** The behavior of one type of job. */
 @FunctionalInterface
 public interface JobStep {
   /**
