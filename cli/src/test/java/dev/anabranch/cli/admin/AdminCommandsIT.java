@@ -154,10 +154,7 @@ class AdminCommandsIT {
             runAt("west", "rollback", "list", "--cursor", allRollbacks.get("cursor").asText())
                 .requireOutput())
         .contains("No rollbacks");
-    assertThat(runAt("west", "rollback", "list", "--since", "1h").requireOutput())
-        .contains("freight  closed");
-    assertThat(runAt("west", "rollback", "list", "--since", "1ms").requireOutput())
-        .doesNotContain("freight  closed");
+    assertSinceSelectsRollback("freight  closed");
     awaitOutput(
         ": reinjected", "west", "rollback", "list", "-n", "freight", "--workflow-id", "open");
     assertThat(runAt("west", "workflow", "branches", "open", "-n", "freight").requireOutput())
@@ -187,6 +184,13 @@ class AdminCommandsIT {
     assertAlertMetric("AnabranchLateSignals", "freight", 1);
     assertAlertMetric("AnabranchInputsDropped", "freight", 0);
     assertAlertMetric("AnabranchRunsReopened", "freight", 0);
+  }
+
+  private static void assertSinceSelectsRollback(String expectedText) throws IOException {
+    assertThat(runAt("west", "rollback", "list", "--since", "1h").requireOutput())
+        .contains(expectedText);
+    assertThat(runAt("west", "rollback", "list", "--since", "1ms").requireOutput())
+        .doesNotContain(expectedText);
   }
 
   @Test
