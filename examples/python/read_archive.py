@@ -22,7 +22,8 @@ def read_batch(archive: Path, partition: str, number: int) -> bytes | None:
 
 def print_batch(content: bytes) -> None:
     batch = WorkflowExecutions.FromString(content)
-    fields = {field.field_number: field.data for field in UnknownFieldSet(batch)}
+    unknown = UnknownFieldSet(batch)
+    fields = {unknown[i].field_number: unknown[i].data for i in range(len(unknown))}
     manifest = json.loads(fields[MANIFEST_FIELD])
     for run, item in zip(manifest["runs"], batch.items, strict=True):
         print(json.dumps({"closed": run, "history": MessageToDict(item.history)}))

@@ -1,0 +1,87 @@
+package dev.anabranch.systemtest.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.objectstore.ObjectStore;
+import dev.anabranch.server.objectstore.ObjectStoreUrl;
+import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.scenario.ScenarioClient;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.simulator.worker.Step;
+import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A deployment of one site, with backlogs and histories that exceed a batch. */
+class SingleSiteArchiveTest {
+  private static final Step AWAIT_RELEASE = new Step.AwaitSignal("release");
+
+  private final Scenario scenario =
+      Scenario.start(
+          ThreeSiteFixture.OPTIONS
+              .withSites(List.of("east"))
+              .withConfigValue("archive.interval", "2s"));
+  private final SimulatedSite site = scenario.getSite("east");
+  private final ScenarioClient client = site.getClient();
+
+  @Test
+  void backlogFillsSeveralBatchesAcrossARestart() {
+    List<String> runIds =
+        IntStream.range(0, 2100)
+            .mapToObj(index -> ArchiveFixture.closeRun(site, "w" + index))
+            .toList();
+    Feed feed = enableArchive();
+    scenario.waitUntil("the first batch", () -> !feed.readNewBatches().runs.isEmpty());
+    assertThat(feed.runs).hasSize(1000);
+    site.cutPower();
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(feed.readNewBatches().listRunIds().stream().sorted().toList())
+        .isEqualTo(runIds.stream().sorted().toList());
+  }
+
+  @Test
+  void historyAboveTheBatchSizeIsArchivedAndReadInPages() {
+    String firstRunId = ArchiveFixture.closeRun(site, "first");
+    String largeRunId = client.startWorkflow("large", AWAIT_RELEASE);
+    for (int index = 0; index < 10; index++) {
+      var signal = scenario.getRequests().createSignal("large", "document").toBuilder();
+      signal.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
+      client.sendSignal(signal.build());
+    }
+    client.terminateWorkflow("large");
+    String lastRunId = ArchiveFixture.closeRun(site, "last");
+    List<HistoryEvent> events = client.getHistory("large", largeRunId);
+    Feed feed = enableArchive();
+    scenario.runFor(Duration.ofSeconds(15));
+    ThreeSiteFixture.deleteRun(site, "large", largeRunId);
+
+    assertThat(feed.readNewBatches().listRunIds())
+        .containsExactly(firstRunId, largeRunId, lastRunId);
+    assertThat(events.equals(client.getHistory("large", largeRunId)))
+        .as("equal histories")
+        .isTrue();
+  }
+
+  private Feed enableArchive() {
+    NamespaceRecord namespace =
+        client.call(
+            AdminServiceGrpc.getUpdateNamespaceMethod(),
+            UpdateNamespaceRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setSettings(SettingsUpdate.newBuilder().setArchiveUrl(ArchiveFixture.URL))
+                .build());
+    ObjectStore store =
+        scenario.getObjectStore().openStore(ObjectStoreUrl.parseUrl(ArchiveFixture.URL));
+    return new Feed(store, namespace.getId(), 1);
+  }
+}
