@@ -16,7 +16,7 @@ usually an attempt without an answer, and sometimes an acknowledged one, after `
 | **Record it under its own ID**, as discarded or refused | R7 is unchanged: each pending input ends in one record. Lookups for requests must skip that record, which `WorkflowTransaction.findInput` does |
 
 Resets, deletions, replacing starts and changes of activities have no input receipt. Adding receipts would not cover the transitions of 0.3.0, so
-`LostInputs` derives the input from the records.
+`RolledBackInputs` derives the input from the records.
 
 The stop marker is one transition ID in the workflow's state. Failover versions follow real time, so a comparison with a signal's origin orders the two.
 A root without a run needed no new retention code: a tree could already consist of one refused input.

@@ -34,7 +34,7 @@ None of these is known to hide a defect.
 | `WinningBranchDispatchInvariant.repeatsStoredResult` | It accepts the repeat of any stored result, also if the winner has another result or a closed run. Commit 17636509 fixed such a defect, which `LagWindowRule` had found. `RepeatedForkTest` has three scripted cases | Use the conditions of `LagWindowRule` |
 | `DefiniteRefusalInvariant` allows `NOT_FOUND` if the winner lacks the signal | It does not require that the answer was relayed. It relies on `FinalRefusalInvariant`, which scripted scenarios do not enable | Require a relay |
 | `InactiveSiteCasesTest` accepts `OK` or `UNAVAILABLE` for each first attempt | An acknowledged control operation under held replication, or a signal that waits | Pass the expected code |
-| `AdminCommandsIT` expects no dropped input | It no longer checks the command's output for one, or that the alert's metric rises. `LostOperationTest` checks the API and the counter | Lose an operation by `declare-lost` |
+| `AdminCommandsIT` expects no dropped input | It no longer checks the command's output for one, or that the alert's metric rises. `RolledBackOperationTest` checks the API and the counter | Lose an operation by `declare-lost` |
 
 ### Remedies applied
 

@@ -10,6 +10,6 @@ input without a record. A standby looked at its pending inputs again only after 
 
 **Fix:** The row depends on the transition alone, and every transition that can account for an input makes the standby look again.
 
-**Test:** `LostOperationTest.standbyEndsItsReconciliationWhenTheRetryOfAnOperationWithoutAReceiptArrives`.
+**Test:** `RolledBackOperationTest.standbyEndsItsReconciliationWhenTheRetryOfAnOperationWithoutAReceiptArrives`.
 
 **Wrong guess:** The lags in the failure's message suggested that the site had become active. A standby reports lags too.

@@ -10,9 +10,9 @@ import dev.anabranch.protocol.reconciliation.DroppedInput;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.LateSignal;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
-import dev.anabranch.protocol.reconciliation.LostChild;
-import dev.anabranch.protocol.reconciliation.LostChildStep;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackChild;
+import dev.anabranch.protocol.reconciliation.RolledBackChildStep;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -115,10 +115,10 @@ final class RollbackPrinter {
     }
   }
 
-  private static void printChild(LostChild child, PrintWriter output) {
+  private static void printChild(RolledBackChild child, PrintWriter output) {
     output.printf(
         "    child %s has started %d steps%n", child.getWorkflowId(), child.getStepCount());
-    for (LostChildStep step : child.getStepsList()) {
+    for (RolledBackChildStep step : child.getStepsList()) {
       output.printf(
           "    step  %s (activity ID %s): %s%n",
           step.getActivityType(), step.getActivityId(), formatEnum(step.getStatus()));

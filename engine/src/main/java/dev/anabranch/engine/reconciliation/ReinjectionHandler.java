@@ -8,7 +8,7 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.message.LostMessages;
+import dev.anabranch.engine.message.RolledBackMessages;
 import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.run.ResetHandler;
@@ -130,10 +130,10 @@ public final class ReinjectionHandler {
         || (receipt.getAwaitedConfirmation()
             && originVersion >= lossVersion
             && !isClientSignal(input))) {
-      return LostOperations.recordUnacknowledged(decision, input);
+      return RolledBackOperations.recordUnacknowledged(decision, input);
     }
     if (!isSignal(input) && !InputIds.isBetweenWorkflows(receipt.getInputId())) {
-      return LostOperations.recordAcknowledged(decision, input, inputs);
+      return RolledBackOperations.recordAcknowledged(decision, input, inputs);
     }
     if (isClientSignal(input)
         && RefusedSignals.isRefusedAfter(
@@ -146,7 +146,7 @@ public final class ReinjectionHandler {
           ? INPUT_DISPOSITION_DELIVERED
           : recordUndelivered(decision, input, INPUT_DISPOSITION_LATE);
     }
-    return LostMessages.reinjectMessage(decision, input, copyReceipt(input))
+    return RolledBackMessages.reinjectMessage(decision, input, copyReceipt(input))
         ? INPUT_DISPOSITION_DELIVERED
         : recordUndelivered(decision, input, INPUT_DISPOSITION_REFUSED);
   }

@@ -44,14 +44,14 @@ public final class SalvageHandler {
    *
    * @param areUnused whether the winning branch is known to have used none of the results
    */
-  public record LostSteps(Map<Long, CompletedStep> stepsByKey, boolean areUnused) {}
+  public record RolledBackSteps(Map<Long, CompletedStep> stepsByKey, boolean areUnused) {}
 
   private record Match(PendingActivity activity, CompletedStep step) {}
 
   private SalvageHandler() {}
 
   /** Returns whether {@code steps} has a result for a pending activity of {@code state}. */
-  public static boolean hasSalvageableActivity(WorkflowState state, LostSteps steps) {
+  public static boolean hasSalvageableActivity(WorkflowState state, RolledBackSteps steps) {
     return state.getRun().getActivitiesList().stream()
         .anyMatch(
             activity ->
@@ -60,7 +60,7 @@ public final class SalvageHandler {
   }
 
   /** Salvages without regard to pending inputs. */
-  public static void salvageSteps(Decision decision, LostSteps steps) {
+  public static void salvageSteps(Decision decision, RolledBackSteps steps) {
     salvageSteps(decision, steps, null);
   }
 
@@ -72,7 +72,7 @@ public final class SalvageHandler {
    * @param minPendingOriginId a lower bound on the origins of the pending inputs, if there are any
    */
   public static void salvageSteps(
-      Decision decision, LostSteps steps, @Nullable TransitionId minPendingOriginId) {
+      Decision decision, RolledBackSteps steps, @Nullable TransitionId minPendingOriginId) {
     List<Match> matches = new ArrayList<>();
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       CompletedStep step = findByPosition(decision.getRun(), activity, steps.stepsByKey());
@@ -199,7 +199,7 @@ public final class SalvageHandler {
   }
 
   private static Optional<CompletedStep> findByInput(
-      WorkflowState state, PendingActivity activity, LostSteps steps) {
+      WorkflowState state, PendingActivity activity, RolledBackSteps steps) {
     List<CompletedStep> candidates =
         steps.stepsByKey().values().stream()
             .filter(step -> step.getReceipt().hasInputKey())

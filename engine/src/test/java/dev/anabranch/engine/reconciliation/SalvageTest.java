@@ -80,7 +80,7 @@ class SalvageTest {
 
     SalvageHandler.salvageSteps(
         decision,
-        new SalvageHandler.LostSteps(
+        new SalvageHandler.RolledBackSteps(
             Map.of(step.getReceipt().getStepKey(), step), /* areUnused= */ false),
         signalId);
 
@@ -441,7 +441,7 @@ class SalvageTest {
     winner.execute(
         decision ->
             SalvageHandler.salvageSteps(
-                decision, new SalvageHandler.LostSteps(stepsByKey, /* areUnused= */ false)));
+                decision, new SalvageHandler.RolledBackSteps(stepsByKey, /* areUnused= */ false)));
   }
 
   private static void scheduleCharge(TestBranch branch, String input) {

@@ -10,8 +10,8 @@ import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.reconciliation.LegacySteps;
-import dev.anabranch.engine.reconciliation.LostInputs;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.reconciliation.RolledBackInputs;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.ResetBase;
@@ -307,7 +307,7 @@ public final class TestBranch {
     List<WorkflowInput> inputs =
         loser.transitions.stream()
             .filter(transition -> !transitions.contains(transition))
-            .flatMap(transition -> LostInputs.listInputs(transition).stream())
+            .flatMap(transition -> RolledBackInputs.listInputs(transition).stream())
             .toList();
     for (WorkflowInput input : inputs) {
       if (!getInputIds().contains(input.getReceipt().getInputId())) {
@@ -336,7 +336,7 @@ public final class TestBranch {
               decision -> {
                 SalvageHandler.salvageSteps(
                     decision,
-                    new SalvageHandler.LostSteps(
+                    new SalvageHandler.RolledBackSteps(
                         Map.of(step.getReceipt().getStepKey(), step), /* areUnused= */ false));
                 return decision.hasRecords() ? 1 : 0;
               });

@@ -220,7 +220,7 @@ public final class HistoryReader {
     RunState run = record.getRun();
     TransitionId tipId = snapshot.state().getTipId();
     if (record.getFate() == RunFate.RUN_FATE_LOST) {
-      return completedFuture(new RunHistory(run, LostRuns.getEvents(record), tipId));
+      return completedFuture(new RunHistory(run, RolledBackRuns.getEvents(record), tipId));
     }
     long lastEventId = run.getNextEventId() - 1;
     store.getPacer().chargeCost((int) (lastEventId / EVENTS_PER_COST_UNIT));
@@ -321,7 +321,7 @@ public final class HistoryReader {
     RunState run = record.getRun();
     if (record.getFate() == RunFate.RUN_FATE_LOST) {
       return completedFuture(
-          createLastPage(EncodedEvents.EMPTY, LostRuns.getEvents(record).reversed()));
+          createLastPage(EncodedEvents.EMPTY, RolledBackRuns.getEvents(record).reversed()));
     }
     HistoryPageToken position =
         token.hasPositionId()
@@ -440,7 +440,8 @@ public final class HistoryReader {
                     ByteString.EMPTY, followsRun ? token.toByteString() : ByteString.EMPTY));
       }
       if (record.getFate() == RunFate.RUN_FATE_LOST) {
-        return completedFuture(createLastPage(EncodedEvents.EMPTY, LostRuns.getEvents(record)));
+        return completedFuture(
+            createLastPage(EncodedEvents.EMPTY, RolledBackRuns.getEvents(record)));
       }
       return readForward(
           snapshot, run, token, getPageSize(request.getMaximumPageSize()), followsRun);

@@ -4,7 +4,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.index.RequestRows;
 import dev.anabranch.engine.reconciliation.LegacyStepDetector;
-import dev.anabranch.engine.reconciliation.LostInputs;
+import dev.anabranch.engine.reconciliation.RolledBackInputs;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -282,7 +282,8 @@ public final class WorkflowWriter {
         writeLateSignal(entry, input);
       }
     }
-    LostInputs.findOperationId(transition).ifPresent(id -> writeOperation(entry, transition, id));
+    RolledBackInputs.findOperationId(transition)
+        .ifPresent(id -> writeOperation(entry, transition, id));
     transitionListener.accept(entry.getKey(), transition);
   }
 

@@ -67,7 +67,7 @@ public final class InvariantMonitor implements WorkerListener {
             new DefiniteRefusalInvariant(relays),
             new SingleEffectInvariant(),
             new ConfirmedMessageInvariant(),
-            new LostOperationInvariant(),
+            new RolledBackOperationInvariant(),
             new OrphanSignalInvariant(),
             new PinnedVersionInvariant(ledger),
             new OrphanDispatchInvariant(),

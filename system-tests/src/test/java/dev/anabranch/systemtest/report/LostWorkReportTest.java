@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.ExecutionStatus;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import dev.anabranch.protocol.reconciliation.LostChild;
-import dev.anabranch.protocol.reconciliation.LostChildStep;
+import dev.anabranch.protocol.reconciliation.RolledBackChild;
+import dev.anabranch.protocol.reconciliation.RolledBackChildStep;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.simulator.worker.Step;
 import dev.anabranch.systemtest.fixture.DeclaredLoss;
@@ -30,7 +30,7 @@ class LostWorkReportTest extends PaymentFixture {
     finishScenario();
     scenario.runFor(Duration.ofSeconds(5));
 
-    LostChild child =
+    RolledBackChild child =
         listRollbacks(west).stream()
             .flatMap(rollback -> rollback.getInputsList().stream())
             .filter(RolledBackInput::hasChild)
@@ -39,7 +39,7 @@ class LostWorkReportTest extends PaymentFixture {
             .getChild();
     assertThat(child.getWorkflowId()).isEqualTo(WORKFLOW_ID + "/0");
     assertThat(child.getStepsList())
-        .map(LostChildStep::getStatus)
+        .map(RolledBackChildStep::getStatus)
         .hasSize(2)
         .containsOnly(ExecutionStatus.EXECUTION_STATUS_COMPLETED);
     assertThat(west.getClient().listRepeatedSteps())

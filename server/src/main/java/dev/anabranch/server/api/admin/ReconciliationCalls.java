@@ -97,7 +97,7 @@ final class ReconciliationCalls {
   private CompletableFuture<ListRollbacksResponse> listRollbacks(
       ListRollbacksRequest request, CallContext context) {
     NamespaceRecord namespace = directory.getStoredNamespace(request.getNamespace(), localSite);
-    var childReader = new LostChildReader(control, localSite, namespace.getId(), context);
+    var childReader = new RolledBackChildReader(control, localSite, namespace.getId(), context);
     return reporter
         .listReportGaps(namespace)
         .thenCompose(

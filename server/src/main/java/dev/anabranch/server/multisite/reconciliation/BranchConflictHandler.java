@@ -15,8 +15,8 @@ import dev.anabranch.server.multisite.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.multisite.replication.standby.ConflictHandler;
 import dev.anabranch.server.multisite.replication.standby.PreparedReads;
 import dev.anabranch.server.partition.BranchFold;
-import dev.anabranch.server.partition.LostRuns;
 import dev.anabranch.server.partition.PendingInputs;
+import dev.anabranch.server.partition.RolledBackRuns;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.partition.context.PartitionMetrics;
@@ -304,7 +304,7 @@ final class BranchConflictHandler implements ConflictHandler {
           return new PreparedSwitch(
               tail,
               foldsToParent ? InlineRebuild.foldToParent(rows, newBranch) : null,
-              LostRuns.listRevivedRuns(rows, oldBranch, newBranch));
+              RolledBackRuns.listRevivedRuns(rows, oldBranch, newBranch));
         });
   }
 }

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.reconciliation.LostInputs;
+import dev.anabranch.engine.reconciliation.RolledBackInputs;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.BranchPage;
@@ -116,7 +116,7 @@ final class BranchRepair {
                 return completedFuture(answer);
               }
               for (Transition transition : page.getTransitionsList()) {
-                LostInputs.listInputs(transition)
+                RolledBackInputs.listInputs(transition)
                     .forEach(input -> pendingInputs.writeRow(entry, input));
               }
               TransitionId lastId = page.getTransitionsList().getLast().getId();

@@ -2,7 +2,7 @@ package dev.anabranch.server.multisite.reconciliation;
 
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.reconciliation.LostRange;
+import dev.anabranch.protocol.reconciliation.RolledBackRange;
 import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.protocol.transition.Transition;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Counts the transitions and events of a chain, which are added in order. */
 final class ChainSummary {
-  private final List<LostRange.Builder> ranges = new ArrayList<>(1);
+  private final List<RolledBackRange.Builder> ranges = new ArrayList<>(1);
   private final List<RunEventRange.Builder> runs = new ArrayList<>(1);
   private int transitionCount;
   private long eventCount;
@@ -21,7 +21,7 @@ final class ChainSummary {
     TransitionId id = transition.getId();
     if (ranges.isEmpty() || ranges.getLast().getFailoverVersion() != id.getFailoverVersion()) {
       ranges.add(
-          LostRange.newBuilder()
+          RolledBackRange.newBuilder()
               .setFailoverVersion(id.getFailoverVersion())
               .setFirstSequence(id.getOriginSequence()));
     }
@@ -37,8 +37,8 @@ final class ChainSummary {
     return eventCount;
   }
 
-  List<LostRange> getRanges() {
-    return ranges.stream().map(LostRange.Builder::build).toList();
+  List<RolledBackRange> getRanges() {
+    return ranges.stream().map(RolledBackRange.Builder::build).toList();
   }
 
   List<RunEventRange> getRuns() {

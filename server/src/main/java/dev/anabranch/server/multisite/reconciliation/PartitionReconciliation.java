@@ -6,14 +6,13 @@ import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
-import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
+import dev.anabranch.protocol.reconciliation.DescribeRolledBackChildRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
-import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
 import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
@@ -21,6 +20,7 @@ import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
+import dev.anabranch.protocol.reconciliation.RolledBackChild;
 import dev.anabranch.protocol.reconciliation.WorkflowSteps;
 import dev.anabranch.server.multisite.replication.PeerBranches;
 import dev.anabranch.server.multisite.replication.TransitionSink;
@@ -104,7 +104,8 @@ public final class PartitionReconciliation {
                 new WorkflowRows(reader, key), request, reclamationMillis));
   }
 
-  public CompletableFuture<LostChild> describeLostChild(DescribeLostChildRequest request) {
+  public CompletableFuture<RolledBackChild> describeLostChild(
+      DescribeRolledBackChildRequest request) {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getChild().getWorkflowId());
     return readLongReport(
         reader -> StepHistory.readChildSteps(new WorkflowRows(reader, key), request.getChild()));

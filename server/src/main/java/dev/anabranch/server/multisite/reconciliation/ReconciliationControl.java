@@ -13,14 +13,13 @@ import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
-import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
+import dev.anabranch.protocol.reconciliation.DescribeRolledBackChildRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
-import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
 import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
@@ -28,6 +27,7 @@ import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
+import dev.anabranch.protocol.reconciliation.RolledBackChild;
 import dev.anabranch.protocol.reconciliation.WorkflowSteps;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
@@ -46,8 +46,12 @@ public final class ReconciliationControl {
               ListRepeatedStepsResponse.parser());
   private static final PeerMethod<ReadStepsRequest, WorkflowSteps> READ_STEPS =
       createMethod("readSteps", ReadStepsRequest.parser(), WorkflowSteps.parser());
-  private static final PeerMethod<DescribeLostChildRequest, LostChild> DESCRIBE_LOST_CHILD =
-      createMethod("describeLostChild", DescribeLostChildRequest.parser(), LostChild.parser());
+  private static final PeerMethod<DescribeRolledBackChildRequest, RolledBackChild>
+      DESCRIBE_LOST_CHILD =
+          createMethod(
+              "describeLostChild",
+              DescribeRolledBackChildRequest.parser(),
+              RolledBackChild.parser());
   private static final PeerMethod<DescribeBranchesRequest, DescribeBranchesResponse>
       DESCRIBE_BRANCHES =
           createMethod(
@@ -127,8 +131,8 @@ public final class ReconciliationControl {
   }
 
   /** Returns the child of {@code request} with its steps. */
-  public CompletableFuture<LostChild> describeLostChild(
-      String site, DescribeLostChildRequest request, Duration timeout) {
+  public CompletableFuture<RolledBackChild> describeLostChild(
+      String site, DescribeRolledBackChildRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getChild().getWorkflowId());
     return router.callLeader(site, group, DESCRIBE_LOST_CHILD, request, timeout);
   }

@@ -1,6 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
-import dev.anabranch.engine.reconciliation.LostInputs;
+import dev.anabranch.engine.reconciliation.RolledBackInputs;
 import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
@@ -41,7 +41,7 @@ final class RollbackParts {
   void addTransition(Transition transition) {
     closeFullPart();
     openSummary.addTransition(transition);
-    for (WorkflowInput input : LostInputs.listInputs(transition)) {
+    for (WorkflowInput input : RolledBackInputs.listInputs(transition)) {
       RolledBackInput description = RollbackLog.describeInput(input);
       openPart.addInputs(description);
       openBytes += description.getSerializedSize();

@@ -3,7 +3,7 @@ package dev.anabranch.server.multisite.reconciliation;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.index.RequestRows;
 import dev.anabranch.engine.reconciliation.LegacyStepDetector;
-import dev.anabranch.engine.reconciliation.LostInputs;
+import dev.anabranch.engine.reconciliation.RolledBackInputs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -11,7 +11,7 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.partition.LostRuns;
+import dev.anabranch.server.partition.RolledBackRuns;
 import dev.anabranch.server.partition.context.PartitionContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,7 +36,7 @@ final class RolledBackRecords {
     lastId = transition.getId();
     parts.addTransition(transition);
     legacyStepDetector.addTransition(transition);
-    inputs.addAll(LostInputs.listInputs(transition));
+    inputs.addAll(RolledBackInputs.listInputs(transition));
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       occurrencesByInputId.put(
           input.getReceipt().getInputId(), RequestRows.createOccurrence(transition, input));
@@ -48,7 +48,7 @@ final class RolledBackRecords {
         steps.clear();
       }
     }
-    runs.addAll(LostRuns.createRecords(transition));
+    runs.addAll(RolledBackRuns.createRecords(transition));
     return true;
   }
 

@@ -13,8 +13,8 @@ import dev.anabranch.engine.reconciliation.TrackedStep;
 import dev.anabranch.engine.state.ReservedIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
-import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
+import dev.anabranch.protocol.reconciliation.RolledBackChild;
 import dev.anabranch.protocol.reconciliation.ScheduledStep;
 import dev.anabranch.protocol.reconciliation.StartedChild;
 import dev.anabranch.protocol.reconciliation.StepExecution;
@@ -101,7 +101,7 @@ final class StepHistory {
   }
 
   /** Returns {@code child} with its steps. {@code rows} are those of its workflow ID. */
-  static LostChild readChildSteps(WorkflowRows rows, LostChild child) {
+  static RolledBackChild readChildSteps(WorkflowRows rows, RolledBackChild child) {
     var request = ReadStepsRequest.newBuilder().setStartId(child.getStartId()).setOrphaned(true);
     List<TrackedStep> steps =
         new StepHistory(rows, request.build(), /* startsAtFork= */ false)
@@ -111,7 +111,7 @@ final class StepHistory {
                     Comparator.comparing(
                         step -> step.listExecutions().getFirst().getStartId(), TransitionIds.ORDER))
                 .toList();
-    LostChild.Builder report = child.toBuilder().setStepCount(steps.size());
+    RolledBackChild.Builder report = child.toBuilder().setStepCount(steps.size());
     for (TrackedStep step : Iterables.limit(steps, MAX_CHILD_STEP_COUNT)) {
       StepExecution execution = step.listExecutions().getLast();
       report

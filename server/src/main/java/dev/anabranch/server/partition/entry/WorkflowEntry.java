@@ -204,8 +204,9 @@ public final class WorkflowEntry {
     return hasSalvageableSteps() && SalvageHandler.hasSalvageableActivity(state, getLostSteps());
   }
 
-  public SalvageHandler.LostSteps getLostSteps() {
-    return new SalvageHandler.LostSteps(salvageableSteps, getHead().getHasOnlyUnusedResults());
+  public SalvageHandler.RolledBackSteps getLostSteps() {
+    return new SalvageHandler.RolledBackSteps(
+        salvageableSteps, getHead().getHasOnlyUnusedResults());
   }
 
   public Map<Long, CompletedStep> getSalvageableStepsByKey() {

@@ -64,7 +64,7 @@ function createSearchForm(view) {
  * @param {string} workflowId empty for all workflows
  */
 export async function createRollbackList(view, workflowId) {
-  const headers = ["Recorded", "Workflow ID", "Lost", "Won", "Events", "Steps", "Inputs"];
+  const headers = ["Recorded", "Workflow ID", "Losing tip", "Winning tip", "Events", "Steps", "Inputs"];
   const table = createTable(headers, []);
   const request = { namespace: view.namespace, workflowId, pageSize: PAGE_SIZE };
   const notes = createElement("div", {});

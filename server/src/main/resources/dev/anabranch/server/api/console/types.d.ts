@@ -164,11 +164,11 @@ interface RollbackRecord {
     signalName: string;
     outcome: string;
     reopenedRun: boolean;
-    child?: LostChild;
+    child?: RolledBackChild;
   }[];
 }
 
-interface LostChild {
+interface RolledBackChild {
   workflowId: string;
   steps: { activityType: string; status: string }[];
 }

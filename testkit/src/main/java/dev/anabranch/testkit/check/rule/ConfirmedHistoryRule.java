@@ -1,7 +1,7 @@
 package dev.anabranch.testkit.check.rule;
 
-import dev.anabranch.protocol.reconciliation.LostRange;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackRange;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.Observation.Confirmation;
 import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
@@ -31,7 +31,7 @@ final class ConfirmedHistoryRule implements Rule {
     List<String> violations = new ArrayList<>();
     for (SiteRollback reported : record.reports().rollbacksByWorkflowId().values()) {
       RollbackRecord rollback = reported.rollback();
-      for (LostRange range : rollback.getLostRangesList()) {
+      for (RolledBackRange range : rollback.getLostRangesList()) {
         Confirmation confirmation =
             confirmations.get(new LogId(rollback.getPartitionIndex(), range.getFailoverVersion()));
         if (confirmation != null && range.getFirstSequence() <= confirmation.sequence()) {

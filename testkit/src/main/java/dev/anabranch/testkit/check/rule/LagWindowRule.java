@@ -5,8 +5,8 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.admin.LagWindow;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
-import dev.anabranch.protocol.reconciliation.LostRange;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackRange;
 import dev.anabranch.protocol.replication.Activation;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.Watermark;
@@ -33,7 +33,7 @@ final class LagWindowRule implements Rule {
     List<String> violations = new ArrayList<>();
     for (SiteRollback reported : record.reports().rollbacksByWorkflowId().values()) {
       RollbackRecord rollback = reported.rollback();
-      for (LostRange range : rollback.getLostRangesList()) {
+      for (RolledBackRange range : rollback.getLostRangesList()) {
         if (!isAboveActivationWatermark(record, rollback, range)) {
           violations.add(
               "%s rolled back {%s} of %s, which is outside every window of partition %d"
@@ -89,7 +89,7 @@ final class LagWindowRule implements Rule {
   }
 
   private static boolean isAboveActivationWatermark(
-      CheckRecord record, RollbackRecord rollback, LostRange range) {
+      CheckRecord record, RollbackRecord rollback, RolledBackRange range) {
     return record.reports().namespace().getPartitionsList().stream()
         .filter(partition -> partition.getPartitionIndex() == rollback.getPartitionIndex())
         .flatMap(partition -> partition.getLogsList().stream())

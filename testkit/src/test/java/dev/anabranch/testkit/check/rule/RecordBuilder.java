@@ -9,9 +9,9 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
-import dev.anabranch.protocol.reconciliation.LostRange;
 import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackRange;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.protocol.replication.Activation;
@@ -181,7 +181,7 @@ final class RecordBuilder {
         .setRecordTime(Timestamps.fromMillis(20_000))
         .setWinningTipId(TransitionId.newBuilder().setFailoverVersion(22))
         .addLostRanges(
-            LostRange.newBuilder().setFailoverVersion(10).setFirstSequence(WATERMARK + 1))
+            RolledBackRange.newBuilder().setFailoverVersion(10).setFirstSequence(WATERMARK + 1))
         .addRuns(RunEventRange.newBuilder().setRunId(RUN_ID).setFirstEventId(4).setLastEventId(6))
         .addSteps(RolledBackStep.newBuilder().setRunId(RUN_ID).setActivityId("second"));
   }

@@ -2,7 +2,7 @@ package dev.anabranch.server.multisite.replication.standby;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
-import dev.anabranch.engine.reconciliation.LostInputs;
+import dev.anabranch.engine.reconciliation.RolledBackInputs;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -188,7 +188,7 @@ public final class ReplicatedTransitionStore implements TransitionSink {
         StateChange.Cause.REPLICATION);
     if (entry.getHead().getReconciling()
         && ((hadSalvageableActivity && !entry.hasSalvageableActivity())
-            || !LostInputs.listInputs(transition).isEmpty())) {
+            || !RolledBackInputs.listInputs(transition).isEmpty())) {
       // The active site may have done the work for which this site keeps the dirty flag.
       conflictHandler.recheckWorkflow(entry, transition);
     }

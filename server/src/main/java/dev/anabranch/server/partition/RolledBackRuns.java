@@ -24,10 +24,10 @@ import java.util.List;
  * Presents a run whose start is on a losing branch as terminated. Its history is its first event
  * and a termination, which depend only on the starting transition and so are equal at all sites.
  */
-public final class LostRuns {
+public final class RolledBackRuns {
   private static final long TERMINATION_EVENT_ID = 2;
 
-  private LostRuns() {}
+  private RolledBackRuns() {}
 
   /** Returns a record for each run that the losing {@code transition} starts. */
   public static List<RunRecord> createRecords(Transition transition) {

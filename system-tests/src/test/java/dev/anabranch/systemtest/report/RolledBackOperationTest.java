@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A control operation stands once it is acknowledged. One on a losing branch is never applied. */
-class LostOperationTest {
+class RolledBackOperationTest {
 
   enum Operation {
     UPDATE("update/"),

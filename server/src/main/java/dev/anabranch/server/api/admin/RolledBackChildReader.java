@@ -3,9 +3,9 @@ package dev.anabranch.server.api.admin;
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
-import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
+import dev.anabranch.protocol.reconciliation.DescribeRolledBackChildRequest;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
-import dev.anabranch.protocol.reconciliation.LostChild;
+import dev.anabranch.protocol.reconciliation.RolledBackChild;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.multisite.reconciliation.ReconciliationControl;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Adds to rollback records the steps of their lost children, which other partitions store. */
-record LostChildReader(
+record RolledBackChildReader(
     ReconciliationControl control, String site, String namespaceId, CallContext context) {
   private static final int MAX_CONCURRENT_CALLS = 32;
 
@@ -43,8 +43,9 @@ record LostChildReader(
             });
   }
 
-  private CompletableFuture<LostChild> readChild(LostChild child) {
-    var request = DescribeLostChildRequest.newBuilder().setNamespaceId(namespaceId).setChild(child);
+  private CompletableFuture<RolledBackChild> readChild(RolledBackChild child) {
+    var request =
+        DescribeRolledBackChildRequest.newBuilder().setNamespaceId(namespaceId).setChild(child);
     return control.describeLostChild(site, request.build(), context.getReplyTime());
   }
 }

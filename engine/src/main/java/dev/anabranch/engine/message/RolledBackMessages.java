@@ -13,8 +13,8 @@ import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.history.v1.HistoryEvent;
 
 /** Applies a message whose effect has rolled back, and which its sender may not send again. */
-public final class LostMessages {
-  private LostMessages() {}
+public final class RolledBackMessages {
+  private RolledBackMessages() {}
 
   /**
    * Returns whether it has appended a record with {@code receipt}.

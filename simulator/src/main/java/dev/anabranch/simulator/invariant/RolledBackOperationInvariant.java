@@ -7,7 +7,7 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.simulator.ledger.StoredTransition;
 
 /** Of a client's requests on a losing branch, only a signal is applied to the winning branch. */
-final class LostOperationInvariant implements Invariant {
+final class RolledBackOperationInvariant implements Invariant {
   @Override
   public void observeTransition(StoredTransition transition) {
     for (TransitionRecord record : transition.getRecords()) {

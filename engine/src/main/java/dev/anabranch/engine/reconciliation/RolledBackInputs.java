@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what the winning branch must account for when a transition loses (R7). */
-public final class LostInputs {
-  private LostInputs() {}
+public final class RolledBackInputs {
+  private RolledBackInputs() {}
 
   /** Returns the inputs of {@code transition}, and its control operation if that has no receipt. */
   public static List<WorkflowInput> listInputs(Transition transition) {

@@ -25,8 +25,8 @@ import java.util.stream.Stream;
  * Records on the winning branch that a control operation has rolled back. Such operations do not
  * commute, so none is applied again.
  */
-final class LostOperations {
-  private LostOperations() {}
+final class RolledBackOperations {
+  private RolledBackOperations() {}
 
   /** Appends the record of {@code input}, whose sender has had no answer and repeats it. */
   static InputDisposition recordUnacknowledged(Decision decision, WorkflowInput input) {
