@@ -46,6 +46,6 @@ record RolledBackChildReader(
   private CompletableFuture<RolledBackChild> readChild(RolledBackChild child) {
     var request =
         DescribeRolledBackChildRequest.newBuilder().setNamespaceId(namespaceId).setChild(child);
-    return control.describeLostChild(site, request.build(), context.getReplyTime());
+    return control.describeRolledBackChild(site, request.build(), context.getReplyTime());
   }
 }

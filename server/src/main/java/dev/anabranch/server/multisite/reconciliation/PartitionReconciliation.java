@@ -104,7 +104,7 @@ public final class PartitionReconciliation {
                 new WorkflowRows(reader, key), request, reclamationMillis));
   }
 
-  public CompletableFuture<RolledBackChild> describeLostChild(
+  public CompletableFuture<RolledBackChild> describeRolledBackChild(
       DescribeRolledBackChildRequest request) {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getChild().getWorkflowId());
     return readLongReport(

@@ -46,8 +46,9 @@ public final class ReconciliationControl {
               ListRepeatedStepsResponse.parser());
   private static final PeerMethod<ReadStepsRequest, WorkflowSteps> READ_STEPS =
       createMethod("readSteps", ReadStepsRequest.parser(), WorkflowSteps.parser());
+  // Sites of release 0.3.0 know the method by this name.
   private static final PeerMethod<DescribeRolledBackChildRequest, RolledBackChild>
-      DESCRIBE_LOST_CHILD =
+      DESCRIBE_ROLLED_BACK_CHILD =
           createMethod(
               "describeLostChild",
               DescribeRolledBackChildRequest.parser(),
@@ -96,8 +97,8 @@ public final class ReconciliationControl {
         LIST_REPEATED_STEPS,
         (leader, request) -> accessor.apply(leader).listRepeatedSteps(request));
     endpoint.register(
-        DESCRIBE_LOST_CHILD,
-        (leader, request) -> accessor.apply(leader).describeLostChild(request));
+        DESCRIBE_ROLLED_BACK_CHILD,
+        (leader, request) -> accessor.apply(leader).describeRolledBackChild(request));
     endpoint.register(READ_STEPS, (leader, request) -> accessor.apply(leader).readSteps(request));
     endpoint.register(READ_BRANCH, (leader, request) -> accessor.apply(leader).readBranch(request));
     endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
@@ -131,10 +132,10 @@ public final class ReconciliationControl {
   }
 
   /** Returns the child of {@code request} with its steps. */
-  public CompletableFuture<RolledBackChild> describeLostChild(
+  public CompletableFuture<RolledBackChild> describeRolledBackChild(
       String site, DescribeRolledBackChildRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getChild().getWorkflowId());
-    return router.callLeader(site, group, DESCRIBE_LOST_CHILD, request, timeout);
+    return router.callLeader(site, group, DESCRIBE_ROLLED_BACK_CHILD, request, timeout);
   }
 
   /** Returns the history tree of a workflow ID. */

@@ -64,7 +64,15 @@ function createSearchForm(view) {
  * @param {string} workflowId empty for all workflows
  */
 export async function createRollbackList(view, workflowId) {
-  const headers = ["Recorded", "Workflow ID", "Losing tip", "Winning tip", "Events", "Steps", "Inputs"];
+  const headers = [
+    "Recorded",
+    "Workflow ID",
+    "Losing site",
+    "Winning site",
+    "Events",
+    "Steps",
+    "Inputs",
+  ];
   const table = createTable(headers, []);
   const request = { namespace: view.namespace, workflowId, pageSize: PAGE_SIZE };
   const notes = createElement("div", {});
