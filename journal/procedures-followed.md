@@ -47,4 +47,4 @@ two namespaces came from different backups. One step ran twice, after the reopen
 It found one more fault. `backup create` fails after 60 s if the global metadata leader answers calls but its transfer connection is blocked, as under `cluster lag`. The failure is clean, and is now in the manual.
 Reading the namespaces over the control connection would put chunks in front of leases, so that was not done.
 
-TLS, a site under new node names and the quarantine procedure were not part of these runs.
+A last run, with 190 workflows, restored a site under a new node name, and then all sites without one that was retired. TLS and the quarantine procedure were not part of any run.
