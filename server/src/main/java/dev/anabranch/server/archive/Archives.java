@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the partitions and the API of a node share of the namespaces' archives. Thread-safe. */
 public final class Archives {
-  private static final String MARKER_NAME = "anabranch-archive";
-
   private final ObjectStores stores;
   private final Duration interval;
   private final MemoryBudget uploadBudget;
@@ -69,7 +67,7 @@ public final class Archives {
     return CompletableFuture.runAsync(
         () -> {
           ObjectStore store = stores.openStore(url);
-          String key = namespaceId + "/" + MARKER_NAME;
+          String key = BatchLog.getMarkerKey(namespaceId);
           ByteString content = ByteString.copyFromUtf8(Manifest.FORMAT_VERSION + "\n");
           boolean isOverwritten;
           try {

@@ -32,21 +32,34 @@ public final class BatchLog {
 
   private final ObjectStore store;
   private final String directory;
+  private final String markerKey;
   private final Counter damageCounter;
 
   /** The manifest of the batch {@code number}, whose items start at {@code itemsOffset}. */
   public record Batch(long number, Manifest manifest, int itemsOffset) {}
 
-  BatchLog(ObjectStore store, String directory, Counter damageCounter) {
+  BatchLog(ObjectStore store, String namespaceId, int partitionIndex, Counter damageCounter) {
     this.store = store;
-    this.directory = directory;
+    this.directory = namespaceId + "/batches/" + partitionIndex;
+    this.markerKey = getMarkerKey(namespaceId);
     this.damageCounter = damageCounter;
+  }
+
+  /**
+   * The marker distinguishes an archive without batches from another store, or an empty mount
+   * point.
+   */
+  static String getMarkerKey(String namespaceId) {
+    return namespaceId + "/anabranch-archive";
   }
 
   /** Returns the number after that of the last batch. */
   public long countBatches() {
     long directoryNumber = findLastNumber(directory);
     if (directoryNumber < 0) {
+      if (store.readObject(markerKey) == null) {
+        throw reportMissingObject(markerKey);
+      }
       return 0;
     }
     long firstNumber = directoryNumber * BATCHES_PER_DIRECTORY;
@@ -118,12 +131,15 @@ public final class BatchLog {
 
   /** Returns the error for a log that lacks the batch {@code number}, which has existed. */
   public ApiException reportMissingBatch(long number) {
-    return reportDamage(
-        getKey(number), new IOException("it is missing; all nodes must reach the same store"));
+    return reportMissingObject(getKey(number));
   }
 
   public static boolean isDamage(Throwable failure) {
     return ApiException.fromFailure(failure).getCode() == Code.DATA_LOSS;
+  }
+
+  private ApiException reportMissingObject(String key) {
+    return reportDamage(key, new IOException("it is missing; all nodes must reach the same store"));
   }
 
   private ApiException reportDamage(String key, IOException cause) {

@@ -44,8 +44,7 @@ public final class PartitionArchive {
     return supplyAsync(
         () -> {
           ObjectStore store = stores.openStore(ObjectStoreUrl.parseUrl(url));
-          BatchLog log =
-              new BatchLog(store, namespaceId + "/batches/" + partitionIndex, damageCounter);
+          BatchLog log = new BatchLog(store, namespaceId, partitionIndex, damageCounter);
           return task.apply(
               log, new BatchIndex(store, namespaceId + "/index/" + partitionIndex, log));
         },

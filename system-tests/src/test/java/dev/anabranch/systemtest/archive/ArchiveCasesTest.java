@@ -9,6 +9,7 @@ import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.simulator.worker.SimulatedWorker;
 import dev.anabranch.simulator.worker.Step;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Which runs reach the archive, and when retention deletes them. */
@@ -185,6 +186,42 @@ class ArchiveCasesTest extends ArchiveFixture {
     objectStore.getObjects().put(url, batch);
     awaitExpiry();
     assertThat(readFeed().listRunIds()).hasSize(2).endsWith(runId);
+  }
+
+  @Test
+  void emptyStoreInPlaceOfTheArchiveGetsNoRunAndAnswersNoRead() {
+    setArchive(URL);
+    scenario.runFor(ROUNDS);
+    Map<String, ByteString> objects = Map.copyOf(objectStore.getObjects());
+    // A node sees this at a mount point whose file system is not mounted.
+    objectStore.getObjects().clear();
+    String runId = closeRun(east, WORKFLOW_ID);
+    scenario.runFor(RETENTION.plus(ROUNDS));
+
+    assertThat(objectStore.getObjects()).isEmpty();
+    assertThat(describeRun(east, runId).hasCloseTime()).isTrue();
+    assertThat(catchApiException(() -> listArchivedRunIds(east, "")))
+        .hasMessageContaining("all nodes must reach the same store");
+    objectStore.getObjects().putAll(objects);
+    awaitExpiry();
+    assertThat(readFeed().listRunIds()).containsExactly(runId);
+  }
+
+  @Test
+  void siteWithEmptyDisksTakesOverWithoutRepeatingARun() {
+    setArchive(URL);
+    String firstRunId = closeRun(east, "first");
+    scenario.runFor(ROUNDS);
+    central.killNodes();
+    scenario.runFor(Duration.ofSeconds(1));
+    central.getNodes().getFirst().getMachine().getDisk().wipe();
+    healAndReplicate();
+    scenario.runFor(ROUNDS);
+    central.getClient().failOverGracefully();
+    String secondRunId = closeRun(central, "second");
+    awaitExpiry();
+
+    assertThat(readFeed().listRunIds()).containsExactly(firstRunId, secondRunId);
   }
 
   private double getLagSeconds() {

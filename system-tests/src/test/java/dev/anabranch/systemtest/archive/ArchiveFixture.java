@@ -28,9 +28,6 @@ abstract class ArchiveFixture extends ThreeSiteFixture {
   static final Duration RETENTION = Duration.ofSeconds(30);
   static final Duration ROUNDS = Duration.ofSeconds(10);
 
-  /** Retention returns to a run that it has skipped after 10 minutes. */
-  private static final Duration EXPIRY_TIMEOUT = Duration.ofMinutes(12);
-
   final VirtualObjectStore objectStore = scenario.getObjectStore();
   private final int partitionCount;
 
@@ -92,7 +89,7 @@ abstract class ArchiveFixture extends ThreeSiteFixture {
           () ->
               site.getNodes().stream()
                   .allMatch(node -> readRows(node, PartitionTable.RETENTION).isEmpty());
-      assertThat(scenario.tryWaitUntil(EXPIRY_TIMEOUT, isEmpty))
+      assertThat(scenario.tryWaitUntil(RETENTION.multipliedBy(3), isEmpty))
           .as("the deletion of all closed runs at %s", site.getName())
           .isTrue();
     }

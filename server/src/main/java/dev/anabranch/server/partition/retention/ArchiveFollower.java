@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class ArchiveFollower {
   private final String namespaceId;
   private final String url;
   private final BooleanSupplier isClosed;
+  private final Consumer<RunRow> markListener;
   // Present between the read of rows and the write of their marks.
   private @Nullable Set<RunRow> changedRows;
   private boolean hasListedLog;
@@ -54,7 +56,9 @@ final class ArchiveFollower {
       PartitionArchive archive,
       String namespaceId,
       String url,
-      BooleanSupplier isClosed) {
+      BooleanSupplier isClosed,
+      Consumer<RunRow> markListener) {
+    this.markListener = markListener;
     this.store = store;
     this.session = store.getSession();
     this.archive = archive;
@@ -105,11 +109,18 @@ final class ArchiveFollower {
                 // A write would bring back a row that has been deleted since the read.
                 rows.stream()
                     .filter(row -> !changes.contains(row))
-                    .forEach(row -> session.put(row.buildKey(), mark));
+                    .forEach(row -> writeMark(row, mark));
               }
               storePosition(number + 1);
             })
         .whenComplete((_, _) -> changedRows = null);
+  }
+
+  private void writeMark(RunRow row, byte[] mark) {
+    session.put(row.buildKey(), mark);
+    if (row.table() == PartitionTable.RETENTION) {
+      markListener.accept(row);
+    }
   }
 
   private CompletableFuture<Void> loadPosition() {
@@ -131,10 +142,10 @@ final class ArchiveFollower {
     }
   }
 
-  /** After the first round, an unchanged log costs no listing. */
+  /** After the first round, an unchanged log that has a batch costs no listing. */
   private CompletableFuture<Long> findEndNumber() {
     long knownCount = batchCount;
-    boolean needsListing = !hasListedLog;
+    boolean needsListing = !hasListedLog || knownCount == 0;
     return runTask(
         (log, _) -> {
           // A batch must not follow a gap, which a reader of the feed would never pass.

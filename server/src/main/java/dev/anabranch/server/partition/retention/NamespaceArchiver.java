@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +64,8 @@ final class NamespaceArchiver {
       WorkflowStore store,
       Archives archives,
       NamespaceRecord namespace,
-      BiFunction<String, TransitionId, AcknowledgementState> settlements) {
+      BiFunction<String, TransitionId, AcknowledgementState> settlements,
+      Consumer<RunRow> markListener) {
     this.store = store;
     this.session = store.getSession();
     this.archives = archives;
@@ -72,7 +74,7 @@ final class NamespaceArchiver {
     namespaceName = namespace.getName();
     url = namespace.getSettings().getArchiveUrl();
     archive = archives.getArchive(namespace, session.getGroupId().index());
-    follower = new ArchiveFollower(store, archive, namespaceId, url, () -> isClosed);
+    follower = new ArchiveFollower(store, archive, namespaceId, url, () -> isClosed, markListener);
     byte[] mark = RunRow.createMark(url);
     closedRows = new UnarchivedRows(session, PartitionTable.RETENTION, namespaceId, mark);
     resetRows = new UnarchivedRows(session, PartitionTable.RESET_RUN, namespaceId, mark);

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
  * Runs a {@link NamespaceArchiver} for each namespace of a partition that has an archive. Confined
@@ -25,6 +26,7 @@ final class PartitionArchiver {
   private final Archives archives;
   private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
   private final Map<String, NamespaceArchiver> archiversByNamespaceId = new LinkedHashMap<>();
+  private Consumer<RunRow> markListener = _ -> {};
 
   PartitionArchiver(
       WorkflowStore store,
@@ -33,6 +35,11 @@ final class PartitionArchiver {
     this.store = store;
     this.archives = archives;
     this.settlements = settlements;
+  }
+
+  /** {@code listener} receives the row of each closed run when it is marked as archived. */
+  void setMarkListener(Consumer<RunRow> listener) {
+    markListener = listener;
   }
 
   /** Starts, replaces or stops the archiver of {@code namespace} according to its settings. */
@@ -44,7 +51,7 @@ final class PartitionArchiver {
       archiver = null;
     }
     if (archiver == null && Archives.hasArchive(namespace)) {
-      archiver = new NamespaceArchiver(store, archives, namespace, settlements);
+      archiver = new NamespaceArchiver(store, archives, namespace, settlements, markListener);
       archiversByNamespaceId.put(namespace.getId(), archiver);
       archiver.start();
     }

@@ -85,6 +85,11 @@ final class RowSweep {
 
   void addRow(String namespaceId, byte[] key, byte[] value) {
     session.put(key, value);
+    returnToRow(namespaceId, key);
+  }
+
+  /** Makes the next sweep start at or before the row {@code key}. */
+  void returnToRow(String namespaceId, byte[] key) {
     getCursor(namespaceId).moveBackTo(key);
     pendingNamespaceIds.add(namespaceId);
   }

@@ -30,6 +30,8 @@ final class RunExpiry implements RowSweep.RowHandler {
     this.store = store;
     this.archiver = archiver;
     this.sweep = new RowSweep(store, PartitionTable.RETENTION, this);
+    archiver.setMarkListener(
+        row -> sweep.returnToRow(row.workflow().namespaceId(), row.buildKey()));
   }
 
   void handleStateChange(StateChange change, KeyValueWriter writer) {
