@@ -14,11 +14,12 @@ import java.util.Set;
  * journal/replication-lag-limit.md.
  */
 final class LagLimiter {
-  // Shares of the maximum. Tasks resume before signals do, so admitted work goes first.
-  private static final double MAX_START_SHARE = 0.4;
-  private static final double MAX_SIGNAL_SHARE = 0.55;
-  private static final double RESUME_SHARE = 0.65;
-  private static final double MAX_DISPATCH_SHARE = 0.8;
+  // Shares of the maximum. Tasks resume before signals do, so admitted work goes first. The upper
+  // half is a reserve: a partition loses its share of a link while another one has priority.
+  private static final double MAX_START_SHARE = 0.3;
+  private static final double MAX_SIGNAL_SHARE = 0.35;
+  private static final double RESUME_SHARE = 0.4;
+  private static final double MAX_DISPATCH_SHARE = 0.5;
 
   private static final Duration RESUME_CHECK_INTERVAL = Duration.ofMillis(100);
 
