@@ -31,6 +31,10 @@ final class LogShipper {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int SEGMENT_BYTES = 128 << 10;
+
+  /** A read is paced only afterwards, and a healed link starts one for each partition and site. */
+  private static final int REPLACED_LOG_SEGMENT_BYTES = 16 << 10;
+
   private static final int MAX_HEDGE_BYTES = 16 << 10;
 
   private final ReplicationSession session;
@@ -283,7 +287,7 @@ final class LogShipper {
      */
     private int getReadBytes() {
       long minBytes = Math.min(SEGMENT_BYTES, window.getWindowBytes());
-      return (int) (peer.isLatestLog(log) ? Math.max(minBytes, window.getFreeBytes()) : minBytes);
+      return (int) (peer.isLatestLog(log) ? Math.max(minBytes, window.getFreeBytes()) : REPLACED_LOG_SEGMENT_BYTES);
     }
 
     private void sendSegment(long firstSequence, LogSegment segment, Permit permit) {

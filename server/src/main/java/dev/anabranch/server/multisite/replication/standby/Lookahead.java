@@ -14,7 +14,6 @@ import java.util.function.BiConsumer;
  * for a whole backlog at once would bypass the pacer, and evict each other from the cache.
  */
 final class Lookahead {
-  private static final int CHUNK_SIZE = 64;
   private static final int MAX_BATCH_COUNT = 32;
 
   private final BiConsumer<String, List<Transition>> readStarter;
@@ -37,8 +36,8 @@ final class Lookahead {
   }
 
   /** Takes transitions that will be stored in this order, unless their sender gives up. */
-  void addTransitions(String namespaceId, List<Transition> transitions) {
-    List<List<Transition>> chunks = Lists.partition(transitions, CHUNK_SIZE);
+  void addTransitions(String namespaceId, List<Transition> transitions, int chunkSize) {
+    List<List<Transition>> chunks = Lists.partition(transitions, chunkSize);
     if (!chunks.isEmpty()) {
       readStarter.accept(namespaceId, chunks.getFirst());
     }

@@ -46,7 +46,12 @@ import java.util.concurrent.CompletableFuture;
 public final class ReplicatedTransitionStore implements TransitionSink {
   private static final StoreResult STORED = new StoreResult.Stored();
   private static final long CATCH_UP_AGE_MILLIS = 5_000;
-  private static final int CATCH_UP_BATCH_COST = 64;
+
+  /** Live requests wait behind one batch, and behind one chunk of reads of each partition. */
+  private static final int CATCH_UP_BATCH_COST = 16;
+
+  private static final int CATCH_UP_CHUNK_SIZE = 16;
+  private static final int LIVE_CHUNK_SIZE = 64;
   private static final int READS_PER_COST_UNIT = 2;
 
   private final WorkflowStore store;
@@ -56,7 +61,9 @@ public final class ReplicatedTransitionStore implements TransitionSink {
   private final PreparedReads preparedReads;
   private final GarbageCollectionFilter garbageCollectionFilter;
   private final Lookahead lookahead = new Lookahead(this::startReads);
-  private int unpacedCost;
+
+  /** Starts full, because a healed link resumes the streams of all partitions at once. */
+  private int unpacedCost = CATCH_UP_BATCH_COST;
 
   public ReplicatedTransitionStore(WorkflowStore store, ConflictHandler conflictHandler) {
     this.store = store;
@@ -69,14 +76,18 @@ public final class ReplicatedTransitionStore implements TransitionSink {
 
   @Override
   public void prefetchWorkflows(String namespaceId, List<Transition> transitions) {
-    lookahead.addTransitions(namespaceId, transitions);
+    boolean isCatchingUp = !transitions.isEmpty() && isOld(transitions.getFirst());
+    lookahead.addTransitions(namespaceId, transitions, isCatchingUp ? CATCH_UP_CHUNK_SIZE : LIVE_CHUNK_SIZE);
   }
 
   @Override
   public StoreResult storeReplicatedTransition(
       String namespaceId, SerializedTransition serialized, boolean hasPriority) {
     Transition transition = serialized.message();
-    if (unpacedCost >= CATCH_UP_BATCH_COST) {
+    boolean isCatchingUp = isOld(transition);
+    if (!isCatchingUp) {
+      unpacedCost = CATCH_UP_BATCH_COST;
+    } else if (unpacedCost >= CATCH_UP_BATCH_COST) {
       CompletableFuture<Void> permit =
           hasPriority
               ? store.getPacer().acquirePermit(unpacedCost, Duration.ZERO)
@@ -96,8 +107,7 @@ public final class ReplicatedTransitionStore implements TransitionSink {
         garbageCollectionFilter.filterTransition(entry, serialized, this::storeInTree);
     if (result instanceof StoreResult.Stored) {
       metrics.replicatedTransitions().increment();
-      long ageMillis = store.getContext().getWallClockMillis() - transition.getTimestampMillis();
-      if (ageMillis > CATCH_UP_AGE_MILLIS) {
+      if (isCatchingUp) {
         unpacedCost += BackgroundPacer.getCost(1, serialized.bytes().length);
       }
     }
@@ -124,6 +134,10 @@ public final class ReplicatedTransitionStore implements TransitionSink {
   @Override
   public CompletableFuture<BranchPage> readBranchPage(BranchRequest request) {
     return BranchPageReader.readPage(store, request);
+  }
+
+  private boolean isOld(Transition transition) {
+    return store.getContext().getWallClockMillis() - transition.getTimestampMillis() > CATCH_UP_AGE_MILLIS;
   }
 
   private StoreResult storeInTree(WorkflowEntry entry, SerializedTransition serialized) {
