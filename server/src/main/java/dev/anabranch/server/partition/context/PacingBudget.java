@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.LongAdder;
  * without background work is the baseline. After a window with background work, the rate moves
  * towards the one at which latency exceeds the baseline by a margin. Each node's work also delays
  * the commits of its replicas' nodes. The margin therefore shrinks as the rate grows, so that one
- * node cannot use it up and starve the others.
+ * node cannot use it up and starve the others. The rate also falls while the p99 is over twice its
+ * steady value.
  *
  * <p>The rate has a minimum, and the baseline also follows the latency under background work,
  * slowly. So a backlog ends on an overloaded node too. See journal/paced-rebuilds.md.
@@ -41,6 +42,8 @@ public final class PacingBudget {
   private static final double BASELINE_WEIGHT = 0.05;
   private static final double BASELINE_WEIGHT_AT_LOW_RATE = 0.005;
   private static final double BASELINE_WEIGHT_UNDER_LOAD = 0.0005;
+  private static final double TAIL_WEIGHT_AT_LOW_RATE = 0.1;
+  private static final double HIGH_TAIL_FACTOR = 0.95;
   private static final int MIN_RATE_PER_LOOP = 400;
   private static final int INITIAL_RATE_PER_LOOP = 1_500;
   private static final int MAX_RATE_PER_LOOP = 500_000;
@@ -50,6 +53,7 @@ public final class PacingBudget {
   private final long firstTickNanos;
   private final DoubleAdder logLatencySum = new DoubleAdder();
   private final LongAdder latencyCount = new LongAdder();
+  private final TailLatency tail = new TailLatency();
   private volatile long windowEndNanos;
   private double rate;
   private double baselineNanos;
@@ -73,6 +77,7 @@ public final class PacingBudget {
     long nowNanos = clock.getMonotonicNanos();
     logLatencySum.add(Math.log1p((double) (nowNanos - startNanos)));
     latencyCount.increment();
+    tail.recordCommit(nowNanos - startNanos);
     if (nowNanos - windowEndNanos >= 0) {
       closeWindowIfDue(nowNanos);
     }
@@ -113,6 +118,7 @@ public final class PacingBudget {
     idleWindowCount = isIdle ? Math.min(idleWindowCount + 1, MIN_IDLE_WINDOWS) : 0;
     if (idleWindowCount == MIN_IDLE_WINDOWS) {
       updateBaseline(latencyNanos, BASELINE_WEIGHT);
+      tail.closeWindow(count, baselineNanos, /* weight= */ 1);
       rate = Math.max(rate * IDLE_DECAY_FACTOR, initialRate);
     } else {
       double maxRate = (double) MAX_RATE_PER_LOOP * loopCount;
@@ -120,6 +126,7 @@ public final class PacingBudget {
       updateBaseline(
           latencyNanos,
           rate < initialRate ? BASELINE_WEIGHT_AT_LOW_RATE : BASELINE_WEIGHT_UNDER_LOAD);
+      tail.closeWindow(count, baselineNanos, rate < initialRate ? TAIL_WEIGHT_AT_LOW_RATE : 0);
     }
     windowCost = 0;
     delayedInWindow = false;
@@ -128,7 +135,7 @@ public final class PacingBudget {
   private double computeRateFactor(double latencyNanos) {
     // A rate that is not used is not tested, and must not grow.
     boolean isUsed = delayedInWindow && 2 * windowCost >= rate * (WINDOW_NANOS / 1e9);
-    double maxFactor = isUsed ? MAX_INCREASE_FACTOR : 1;
+    double maxFactor = tail.isHigh() ? HIGH_TAIL_FACTOR : isUsed ? MAX_INCREASE_FACTOR : 1;
     if (latencyNanos == 0 || baselineNanos == 0) {
       // Live updates that stop committing are not evidence of spare capacity.
       return windowsWithoutCommit < MAX_STALL_WINDOWS ? 1 : maxFactor;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.cluster.runtime.NodeClock;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PacingBudgetTest {
   private static final Duration WINDOW = Duration.ofMillis(100);
@@ -55,9 +54,6 @@ class PacingBudgetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The rate follows the geometric mean of the latency, and not its tail",
-      withExceptions = AssertionError.class)
   void rateFallsWhileLiveP99LatencyIsTenTimesItsSteadyValue() {
     runWindows(10, STEADY_LATENCY, false);
     double initialRate = budget.getRate();
@@ -69,6 +65,24 @@ class PacingBudgetTest {
     }
 
     assertThat(budget.getRate()).isLessThan(initialRate);
+  }
+
+  @Test
+  void tailThatIsAlsoPresentWithoutBackgroundWorkDoesNotLowerTheRate() {
+    runWindowsWithTail(100, false);
+    double initialRate = budget.getRate();
+    runWindowsWithTail(20, true);
+
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
+  }
+
+  @Test
+  void tailThatStaysHighAtTheMinimumRateStopsLimitingIt() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindowsWithTail(300, true);
+
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
   }
 
   @Test
@@ -147,6 +161,15 @@ class PacingBudgetTest {
     runWindows(20, STEADY_LATENCY.multipliedBy(4), true);
 
     assertThat(budget.getRate()).isLessThan(initialRate / 2);
+  }
+
+  private void runWindowsWithTail(int windowCount, boolean hasBackgroundWork) {
+    for (int window = 0; window < windowCount; window++) {
+      for (int index = 0; index < 19; index++) {
+        budget.recordLiveCommit(nowNanos - STEADY_LATENCY.toNanos());
+      }
+      runWindows(1, STEADY_LATENCY.multipliedBy(10), hasBackgroundWork);
+    }
   }
 
   private void runWindows(int windowCount, Duration liveLatency, boolean hasBacklog) {
