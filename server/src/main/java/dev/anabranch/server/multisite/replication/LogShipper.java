@@ -287,7 +287,10 @@ final class LogShipper {
      */
     private int getReadBytes() {
       long minBytes = Math.min(SEGMENT_BYTES, window.getWindowBytes());
-      return (int) (peer.isLatestLog(log) ? Math.max(minBytes, window.getFreeBytes()) : REPLACED_LOG_SEGMENT_BYTES);
+      return (int)
+          (peer.isLatestLog(log)
+              ? Math.max(minBytes, window.getFreeBytes())
+              : REPLACED_LOG_SEGMENT_BYTES);
     }
 
     private void sendSegment(long firstSequence, LogSegment segment, Permit permit) {

@@ -41,7 +41,8 @@ final class TailLatency {
     double expectedCount = TAIL_SHARE * commitCount;
     double stepCount =
         Math.min(
-            (tailCount.sumThenReset() - expectedCount) / Math.max(1, expectedCount), MAX_STEP_COUNT);
+            (tailCount.sumThenReset() - expectedCount) / Math.max(1, expectedCount),
+            MAX_STEP_COUNT);
     baselineRatio = Math.max(1, baselineRatio * StrictMath.pow(STEP_FACTOR, weight * stepCount));
     steadyP99Nanos = baselineNanos == 0 ? Double.POSITIVE_INFINITY : baselineNanos * baselineRatio;
   }

@@ -77,7 +77,8 @@ public final class ReplicatedTransitionStore implements TransitionSink {
   @Override
   public void prefetchWorkflows(String namespaceId, List<Transition> transitions) {
     boolean isCatchingUp = !transitions.isEmpty() && isOld(transitions.getFirst());
-    lookahead.addTransitions(namespaceId, transitions, isCatchingUp ? CATCH_UP_CHUNK_SIZE : LIVE_CHUNK_SIZE);
+    lookahead.addTransitions(
+        namespaceId, transitions, isCatchingUp ? CATCH_UP_CHUNK_SIZE : LIVE_CHUNK_SIZE);
   }
 
   @Override
@@ -137,7 +138,8 @@ public final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   private boolean isOld(Transition transition) {
-    return store.getContext().getWallClockMillis() - transition.getTimestampMillis() > CATCH_UP_AGE_MILLIS;
+    return store.getContext().getWallClockMillis() - transition.getTimestampMillis()
+        > CATCH_UP_AGE_MILLIS;
   }
 
   private StoreResult storeInTree(WorkflowEntry entry, SerializedTransition serialized) {
