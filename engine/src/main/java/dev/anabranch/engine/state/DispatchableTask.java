@@ -19,4 +19,9 @@ public record DispatchableTask(
     String stickyQueue,
     String versionDirective,
     Priority priority,
-    long scheduledTimeMillis) {}
+    long scheduledTimeMillis) {
+  /** Returns whether the same polls can take this task and {@code other}, a task of the same run. */
+  public boolean hasSameQueue(DispatchableTask other) {
+    return type == other.type && taskQueue.equals(other.taskQueue) && stickyQueue.equals(other.stickyQueue) && versionDirective.equals(other.versionDirective);
+  }
+}
