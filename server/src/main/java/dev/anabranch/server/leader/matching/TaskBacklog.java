@@ -42,7 +42,7 @@ public final class TaskBacklog implements StateListener {
   static final int DEFAULT_PRIORITY = 3;
 
   /** The lanes with a fairness key share this many offers, and each has at least two. */
-  private static final int SHARED_WINDOW_SIZE = 256;
+  private static final int SHARED_WINDOW_SIZE = 1024;
 
   /**
    * Beyond this, each sweep drops the least recently changed lanes, and a scan cycles through them.
