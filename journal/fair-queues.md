@@ -43,9 +43,26 @@ Three nodes with 12 partitions, and a Python SDK worker, all on three cores of a
 | 20 starts/s with weights 3 and 1, for 8 s before and after a graceful failover | 119 and 41 starts, then 120 and 40 |
 | Node CPU to schedule and run a backlog task, without keys and with 100 Zipf keys; three alternating rounds of 12,000 after two for warm-up | 1,176, 1,175 and 1,182 µs against 1,384, 1,369 and 1,375 µs |
 
-A fair backlog costs 17% more, which misses the target of 15%. It was not profiled. Two suspects: 100 lanes leave each a window of 2, so nearly every start reads
-a page, and each start also deletes the row that release 0.3.0 would have written. Queues without keys were not timed before and after the change. Their
-steps gain a lookup of the namespace's settings and a pass over the pending activities. A million tasks in 128 partitions were not run.
+A million tasks in 128 partitions were not run.
+
+## The cost of fairness
+
+That 17% missed the target of 15%. The same script ran again on three cores of a busier machine, with only the JVM's first compiler. Each cell is the extra CPU of a fair backlog in the last three of five rounds.
+
+| Build | Extra CPU, % |
+| --- | --- |
+| 1,024 shared offers per partition instead of 256 | 19, 24, 11 |
+| A decision skips the tasks of a queue without idle polls before their other checks | 23, 14, 6 |
+| Both, which were kept | 9, 9, 14 |
+
+Both together meet the target, but rounds of one build differ by up to 17 points, so neither change's gain is established by itself.
+
+A profile of the first row explains 233 µs of extra CPU per task. The check of all waiting activities in each decision took 64, and the Raft loop 65. Fair order spreads consecutive starts over many
+workflows and partitions, so their states are not in the processor's caches and their commits share fewer entries. Each start also deletes the row that release 0.3.0 would have written; that was left.
+The guess had been page reads, which that profile no longer shows.
+
+Queues without these features were not timed before and after. In a profile of `cold`, the classes that the features added or changed on a step's path take about 0.5% of a node's CPU,
+against a target of 2%. That includes `QueueStatistics`, which existed before.
 
 ## Wrong guesses
 

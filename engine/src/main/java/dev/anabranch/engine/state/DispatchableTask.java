@@ -20,8 +20,13 @@ public record DispatchableTask(
     String versionDirective,
     Priority priority,
     long scheduledTimeMillis) {
-  /** Returns whether the same polls can take this task and {@code other}, a task of the same run. */
+  /**
+   * Returns whether the same polls can take this task and {@code other}, a task of the same run.
+   */
   public boolean hasSameQueue(DispatchableTask other) {
-    return type == other.type && taskQueue.equals(other.taskQueue) && stickyQueue.equals(other.stickyQueue) && versionDirective.equals(other.versionDirective);
+    return type == other.type
+        && taskQueue.equals(other.taskQueue)
+        && stickyQueue.equals(other.stickyQueue)
+        && versionDirective.equals(other.versionDirective);
   }
 }

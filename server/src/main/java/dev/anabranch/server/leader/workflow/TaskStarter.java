@@ -114,13 +114,18 @@ final class TaskStarter {
   /** Starts the decision's dispatchable tasks for polls that are idle on this node. */
   void startTasksForLocalPolls(WorkflowTransaction update) {
     WorkflowKey key = update.getKey();
-    DispatchableTask unmatchedTask = null; for (DispatchableTask task : listTasks(update)) { if ((unmatchedTask != null && task.hasSameQueue(unmatchedTask)) || lagLimiter.holdsTasks(key.namespaceId())
+    DispatchableTask unmatchedTask = null;
+    for (DispatchableTask task : listTasks(update)) {
+      if ((unmatchedTask != null && task.hasSameQueue(unmatchedTask))
+          || lagLimiter.holdsTasks(key.namespaceId())
           || multiSiteDispatcher.mustWait(update, task)
           || ancestorGate.requiresPermit(update.getDecision())
           || DispatchBarrier.findAwaitedId(update, task) != null) {
         continue;
       }
-      PollClaim claim = reservePoll(update, task, selectQueue(update, task)); if (claim == null) { unmatchedTask = task;
+      PollClaim claim = reservePoll(update, task, selectQueue(update, task));
+      if (claim == null) {
+        unmatchedTask = task;
         continue;
       }
       matcher.getBacklogWaits().recordImmediateStart(key.namespaceId(), task.taskQueue());
