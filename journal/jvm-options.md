@@ -97,3 +97,24 @@ Different options on the three nodes of one site share all noise but that of the
 
 Neither matters here. Huge pages gained 8 and 9% on two other guests, and cost an idle node 15 MB, so they are on. The parallel collector on all nodes took 1,007 µs
 against 1,013 and 1,051, with pauses of 7 ms against 10. That does not pay for full collections that can outlast a lease.
+
+## Options of release 0.4.0
+
+d7d54788 under `cold`, in a closed loop, with two cores and a heap of 2 GiB per node. Each group is one site whose three nodes differ in one option each, measured over about 11 s.
+The host took 32 to 47% of the CPU time, which inflates all figures, so compare only within a group. Compaction and the compiler vary by node, and are left out.
+
+| Group | Option | Data loop; gRPC loop; background reads, µs per step | Pauses; their mean, ms |
+| --- | --- | --- | --- |
+| 1 | None | 254; 102; 118 | 5; 21 |
+| 1 | `G1NewSizePercent=60` | 252; 107; 120 | 2; 21 |
+| 1 | Parallel, young generation of 1,200 MiB | 246; 112; 121 | 2; 14 |
+| 2 | None | 313; 139; 125 | 3; 31 |
+| 2 | No compact headers | 302; 127; 146 | 4; 21 |
+| 2 | ZGC | 324; 152; 126 | |
+| 3 | None | 303; 128; 130 | 3; 17 |
+| 3 | Serial, young generation of 1,200 MiB | 300; 126; 137 | 1; 22 |
+| 3 | The JVM's default inlining | 342; 127; 135 | 3; 17 |
+
+No option changes the sum by more than 6%, except the default inlining, whose compiler still took 536 µs per step against 74. The options are unchanged.
+A larger young generation makes pauses rarer at the same length. It was not adopted, because its effect on the p99, on idle memory and on a nearly full heap was not measured.
+Four cores per node, `MaxTenuringThreshold=1`, G1 without concurrent refinement and an AOT cache were not measured.
