@@ -249,6 +249,10 @@ final class WorkflowReset {
     }
     List<HistoryEvent> events = new ArrayList<>(laterEvents);
     RunHistory open = separatedRun != null ? separatedRun : last;
+    if (Runs.isOpen(open.run())) {
+      // A workflow task can have handled its signals since the read.
+      open = new RunHistory(current, open.events(), open.tipId());
+    }
     int backlogSize = UnhandledSignals.listBacklog(open).size();
     if (separatedRun != null) {
       current.getBufferedEventsList().stream()
