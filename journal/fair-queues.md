@@ -47,7 +47,7 @@ A million tasks in 128 partitions were not run.
 
 ## The cost of fairness
 
-That 17% missed the target of 15%. The same script ran again on three cores of a busier machine, with only the JVM's first compiler. Each cell is the extra CPU of a fair backlog in the last three of five rounds.
+The last row shows 17% more CPU, against a target of 15%. The same script ran again on three cores of a busier machine, with only the JVM's first compiler. Each cell is the extra CPU of a fair backlog in the last three of five rounds.
 
 | Build | Extra CPU, % |
 | --- | --- |
