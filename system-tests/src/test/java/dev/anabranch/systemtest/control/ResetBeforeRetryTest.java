@@ -1,5 +1,7 @@
 package dev.anabranch.systemtest.control;
 
+import dev.anabranch.server.partition.context.PartitionOptions;
+import dev.anabranch.server.partition.context.PackingOptions;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
@@ -37,6 +39,13 @@ class ResetBeforeRetryTest extends ThreeSiteFixture {
 
   private final UpdateWorkflowExecutionRequest update =
       scenario.getRequests().createUpdate(WORKFLOW_ID, "hold");
+
+  /** The default would pack a chain of retries only after its last run. */
+  ResetBeforeRetryTest() {
+    super(
+        OPTIONS.withPartition(
+            PartitionOptions.DEFAULTS.withPacking(new PackingOptions(32 << 10, 16))));
+  }
 
   @Test
   void updateOfARetryAfterContinueAsNewRunsAgain() {
