@@ -42,6 +42,45 @@ at a p99 of 733 to 901 ms against 251 to 305. The store writer took 133 µs agai
 
 Data of 0.3.0 with 60 workflows of 900 events was packed under load on three real processes, while two were killed and the third lost its disk. All results were right.
 
+## Which histories are packed
+
+Packing every workflow at 32 KiB was then isolated on `cold` with 8,000 workflows and nine replicas, two runs each. With it: 3,462 and 4,975 steps/s, at 1,522 and 1,048 µs, and 757 and 514 µs at a standby.
+Without it: 5,297 and 6,076 steps/s, at 938 and 832 µs, and 420 and 368 µs. It was turned off, and the question was whether a large store justifies the code.
+
+A million workflows take an hour to create. So the memtables, table files, base level and the pacer's time were divided by 32, which gives 1.2 GB the levels of 40 GB. The variants ran at the same time on one disk,
+each as one node with one replica, 4 cores and 48 MiB of store memory. The page cache was not limited, which favors rows. Each ran once, in a closed loop, and the ranges are those of its phases of 35 s.
+
+| Workflows x events | Packing | Steps/s | CPU µs | Store writer | Compaction | KB written | RocksDB; pages, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 50,000 x 150 | Off | 4,101–4,220 | 775–796 | 20–22 | 97–106 | 24.2–24.5 | 1,248; 0 |
+| | At 32 KiB | 4,015–4,155 | 795–831 | 28 | 99–108 | 24.8–25.3 | 786; 595 |
+| 4,000 x 1,500 | Off | 1,224–1,284 | The run timed out before its report | | | | |
+| | At 32 KiB | 1,597–1,672 | 2,170–2,227 | 24–25 | 44–47 | 17.9–18.1 | 119; 777 |
+
+The short histories then ran one after the other at 1,500 steps/s, with the table files evicted from the page cache every second. The p50 and p99 were 5.5 and 27 ms without packing, and 14.6 and 46 ms with it;
+another variant's backlog can have disturbed the latter. A step took 1.13 and 1.24 device reads. After a restart, with an empty disk cache, it took 3.4 and 3.3.
+The long histories did not hold that rate with packing (398 steps/s, at a backlog of 15 s), and were not measured without it.
+
+The long histories ran again on three shared cores, with 700 workflows and sizes divided by 128. One run each, with two phases:
+
+| Packing | CPU µs | Reads of histories, and packing | Compaction | KB written | RocksDB; pages, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Off | 3,207; 2,864 | 1,615; 1,578 | 106; 75 | 21.3; 19.0 | 149; 0 |
+| Every 128 KiB | 2,932; 2,336 | 1,477; 1,248 | 61; 62 | 22.3; 23.2 | 59; 107 |
+| Every 32 KiB | 2,545; 2,638 | 1,294; 1,389 | 46; 54 | 20.8; 20.8 | 38; 133 |
+
+**Short histories gain nothing, even in a deep tree.** The likely cause is that a row waits 15 steps for its packing, and has passed most levels by then.
+**Long ones gain CPU, and no bytes.** Compaction halves, but each page is also written to the log, and once as zeros while the files grow. No run had retention, which would reuse pages.
+
+| Default | Outcome |
+| --- | --- |
+| Remove packing and the page files | Rejected: at 600 GB per node histories are long, and there packing served a quarter more steps from a RocksDB of a quarter to a seventh of the size |
+| A setting that is off | Rejected: an operator would need this entry to choose it, and a namespace has both kinds of history |
+| Every 128 KiB | Rejected: a frame holds 56 KiB, so each packing rewrites the rest of the extent twice |
+| **First at 128 KiB, then every 32 KiB, and only as an open run begins to wait** | Chosen. `cold` with 150 events stays below the size, and `warm`, `fanout` and `long-history` do not wait |
+
+The first version of that rule ran only where a head row was due anyway. `PackingPolicyTest` showed that it missed a run whose last transition had just written one.
+
 ## Wrong guesses
 
 - **Packing at 8 KiB would cost what it saves.** It cost 160 µs more. The deletion of packed rows makes every replica read and rewrite the extent, and that read merges operands from many files.

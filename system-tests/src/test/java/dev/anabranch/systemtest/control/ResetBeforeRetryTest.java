@@ -1,7 +1,5 @@
 package dev.anabranch.systemtest.control;
 
-import dev.anabranch.server.partition.context.PartitionOptions;
-import dev.anabranch.server.partition.context.PackingOptions;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
@@ -9,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.server.partition.context.PackingOptions;
+import dev.anabranch.server.partition.context.PartitionOptions;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.client.TextPayloads;
 import dev.anabranch.simulator.scenario.Scenario;
