@@ -49,14 +49,14 @@ final class ThreadedEventLoop implements EventLoop {
   private final AtomicBoolean isParked = new AtomicBoolean();
   private final Thread thread;
   private final ManualIoEventLoop socketLoop;
-  private final CyclePacer pacer;
+  private final long minCycleNanos;
   private volatile boolean isStopped;
 
   /**
    * An exception that escapes a task ends the thread and goes to its uncaught-exception handler.
    */
-  ThreadedEventLoop(ThreadFactory threadFactory, CyclePacer pacer) {
-    this.pacer = pacer;
+  ThreadedEventLoop(ThreadFactory threadFactory, Duration minCycle) {
+    this.minCycleNanos = minCycle.toNanos();
     this.thread = threadFactory.newThread(this::runLoop);
     this.socketLoop =
         new ManualIoEventLoop(thread, SystemSockets.createHandlerFactory()) {
@@ -178,7 +178,7 @@ final class ThreadedEventLoop implements EventLoop {
       runTasks(tasks);
       runTasks(urgentTasks);
       socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS);
-      LockSupport.parkNanos(pacer.finishCycle(cycleStartNanos, System.nanoTime()));
+      LockSupport.parkNanos(cycleStartNanos + minCycleNanos - System.nanoTime());
     }
   }
 

@@ -7,7 +7,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * thread, because an interrupt closes the file channel that the thread is using.
  */
 public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
-  private static final Duration LOADED_LOOP_CYCLE = Duration.ofMillis(1);
   private static final Logger logger = LoggerFactory.getLogger(ThreadedRuntime.class);
   private static final Duration IDLE_THREAD_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
@@ -53,7 +51,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   /**
    * The thread counts of a node.
    *
-   * @param minLoopCycle the least time between two wake-ups of a lightly loaded data loop. Zero is
+   * @param minLoopCycle the least time between two wake-ups of a data or client loop. Zero is
    *     the default, since a cycle adds up to its length to each request. Set about 1 ms when many
    *     nodes share few cores, where wake-ups dominate the CPU time. See journal/runtime.md.
    */
@@ -84,7 +82,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     this.minLoopCycle = settings.minLoopCycle();
     this.backgroundPool = createPool("background", settings.backgroundThreadCount());
     this.scanPool = createPool("scan", Math.ceilDiv(settings.backgroundThreadCount(), 4));
-    this.controlLoop = startLoop("control", Duration.ZERO, Duration.ZERO);
+    this.controlLoop = startLoop("control", Duration.ZERO);
     this.dataLoops = startPacedLoops("data", settings.dataLoopCount());
     this.dataLoopView = List.copyOf(dataLoops);
   }
@@ -134,7 +132,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     return dataLoops.stream().map(ThreadedEventLoop::getSocketLoop).toList();
   }
 
-  /** Starts loops that serve only sockets, and batch under load. They stop with this runtime. */
+  /** Starts loops that serve only sockets. They stop with this runtime. */
   public EventLoopGroup startSocketLoops(String name, int loopCount) {
 
     return new ThreadedLoopGroup(startPacedLoops(name, loopCount));
@@ -152,7 +150,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
   @Override
   public Executor createSerialExecutor(String name) {
-    return startLoop(name, Duration.ZERO, Duration.ZERO);
+    return startLoop(name, Duration.ZERO);
   }
 
   @Override
@@ -210,18 +208,12 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
   private List<ThreadedEventLoop> startPacedLoops(String name, int loopCount) {
     return IntStream.range(0, loopCount)
-        .mapToObj(index -> startLoop(name + "-" + index, minLoopCycle, LOADED_LOOP_CYCLE))
+        .mapToObj(index -> startLoop(name + "-" + index, minLoopCycle))
         .toList();
   }
 
-  private ThreadedEventLoop startLoop(String name, Duration minCycle, Duration loadedCycle) {
-    CyclePacer pacer =
-        new CyclePacer(
-            minCycle,
-            loadedCycle,
-            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-            System.nanoTime());
-    ThreadedEventLoop loop = new ThreadedEventLoop(task -> createThread(name, task), pacer);
+  private ThreadedEventLoop startLoop(String name, Duration minCycle) {
+    ThreadedEventLoop loop = new ThreadedEventLoop(task -> createThread(name, task), minCycle);
     Gauge.builder("anabranch.runtime.queued.tasks", loop::getQueuedTaskCount)
         .tag("executor", name)
         .register(meterRegistry);
