@@ -141,3 +141,5 @@ The options gain about 1%, which does not justify nine of them. Neither variant 
 | Fewer log syncs at low rates | 10, at 1,000 steps/s |
 
 A step of 550 µs needs a third less than today's 830. No list of such changes reaches that. Protobuf's 15% would need a state that is not a message, and encoders of our own for Temporal's events.
+
+The variants of "Pacing and the length of a batch" were later run on 32 cores: see [socket-loops.md](socket-loops.md#loaded-loops-are-no-longer-paced).

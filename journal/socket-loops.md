@@ -128,3 +128,31 @@ CPU per step did not change. The price is three times as many data connections i
 
 Giving the compaction, flush and compiler threads `SCHED_IDLE`, or the log's thread a short time slice, changed nothing.
 Pinning the two loops of a single node to cores saved 6% in one run, and was not pursued.
+
+## Loaded loops are no longer paced
+
+The [main number](tail-of-cold-steps.md) is limited by the median latency, and a cold step visits a data loop about 11 times and a client loop 6 times. A cycle of 1 ms adds to each visit.
+The switches of 64b36180 changed the variant every 2 s in one running deployment, in random order: three sites on a 32-vCPU machine, 6 cores at the active one, `cold` with 8,000 workflows.
+Medians of six phases. The virtual cores waited 283 s for the host in 456 s.
+
+| Variant | p50/p99 at 2,602 steps/s, ms | µs | At 3,382 | µs | Closed loop, steps/s | µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cycles of 1 ms | 15.8/46 | 1,402 | 21.1/74 | 1,132 | 5,009 | 753 |
+| **No pacing** | 11.1/42 | 1,559 | 15.9/87 | 1,199 | 5,358 | 796 |
+| Only client loops paced | 12.1/53 | 1,514 | 15.8/69 | 1,190 | 4,813 | 767 |
+| Only data loops paced | 16.0/58 | 1,443 | 18.5/61 | 1,155 | 5,013 | 752 |
+| Cycles of 0.4 ms | 13.3/49 | 1,542 | 20.3/73 | 1,183 | 4,633 | 834 |
+| No pacing, batches of 5 tasks or a quarter of the queue | 13.5/59 | 1,621 | 20.3/86 | 1,258 | 3,442 | 1,048 |
+| No pacing, time slices of 0.1 ms for the log's writer and the readers | 11.8/46 | 1,559 | 16.0/72 | 1,228 | 4,539 | 792 |
+| No pacing, RocksDB's threads with `SCHED_IDLE` | 9.6/32 | 1,661 | 14.8/55 | 1,323 | 5,523 | 800 |
+
+The CPU times omit RocksDB's threads and the compiler.
+
+- **The p50 falls by 25 to 30%, for 6 to 11% more CPU. A lower p99 is not established.** The load generator ran with the parallel collector, whose pauses of 15 to 80 ms are in every p99.
+  A repetition with ZGC met a host that kept the cores waiting for 3,870 s in 338 s, and every variant had a p50 above 100 ms.
+  Three nodes of one core each, on a busy machine, gave a p99 of 54 against 42 ms in one run, and 140 against 118 in another.
+- The choice rests on the p50, and on one mechanism less. The price is highest for `warm` below saturation: "The length of a cycle" above has 30 to 45% more CPU. `resources.min-loop-cycle` still buys that back.
+- `SCHED_IDLE` looks best, and was not kept. Phases of 2 s let it defer compactions to the phases of other variants. On a starved node such a thread also holds RocksDB's mutex for seconds ([compaction.md](compaction.md)).
+- Short time slices halve the time that those threads wait for a core, as intended, and change no latency. That had been expected to be the largest cheap gain.
+- One attempt ran two deployments side by side, at fixed rates. Each then saturated at 3,300 steps/s, below both rates, and the attempt showed nothing.
+- Without pacing, at 65% of saturation, the log's writer takes 12% of a node's CPU, waiting for sockets and waking loops about 10%, and writing to sockets 9%. That is the cost of small batches.
