@@ -51,8 +51,8 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   /**
    * The thread counts of a node.
    *
-   * @param minLoopCycle the least time between two wake-ups of a data or client loop. Zero is
-   *     the default, since a cycle adds up to its length to each request. Set about 1 ms when many
+   * @param minLoopCycle the least time between two wake-ups of a data or client loop. Zero is the
+   *     default, since a cycle adds up to its length to each request. Set about 1 ms when many
    *     nodes share few cores, where wake-ups dominate the CPU time. See journal/runtime.md.
    */
   public record Settings(int dataLoopCount, int backgroundThreadCount, Duration minLoopCycle) {
