@@ -57,7 +57,9 @@ the main number was not measured with an archive, and followers, which apply one
 That is one run, without the gRPC call. Writing the whole index took 90 s.
 
 **Faults.** `ArchiveIT -Darchive.nodes=3 -Darchive.outage=120` kills each active node, pauses the store for 2 minutes, and forces a failover with held replication, at up to 20 starts per second.
-The feed had each of 2,982 runs once. Each history equalled the original, was read through the fallback, and replayed in the Java SDK.
+It ran twice, before and after the last fix. The feed had each of 2,982 and 2,713 runs once. Each history equalled the original, was read through the fallback, and replayed in the Java SDK.
+That test shortens the retention only after the faults. `RandomArchiveTest` has a retention of 30 s throughout, and passes seeds 1 to 40.
+Removing the retention check, the wait for a confirmation and the removal's own batch made five simulator cases fail, at least one for each.
 
 ## Wrong guesses
 
