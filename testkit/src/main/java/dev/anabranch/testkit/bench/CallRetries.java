@@ -27,11 +27,12 @@ final class CallRetries {
       try {
         return call.get();
       } catch (StatusRuntimeException exception) {
-        boolean retryable = RETRYABLE_CODES.contains(exception.getStatus().getCode());
+        ScaleLoad.addCount(exception.getStatus().getCode().name()); if (attempt == 18) ScaleLoad.addCount("over_60s");
+boolean retryable = RETRYABLE_CODES.contains(exception.getStatus().getCode()) || exception.getStatus().getCode() == Status.Code.FAILED_PRECONDITION;
         if (!retryable || attempt == MAX_ATTEMPTS || Thread.currentThread().isInterrupted()) {
           throw exception;
         }
-        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+        ScaleLoad.sleepMillis((long) Math.min(5000, 100 * Math.pow(1.7, attempt - 1)));
       }
     }
   }

@@ -141,7 +141,7 @@ final class ProtocolWorker implements BenchWorker {
       calls.run();
       return true;
     } catch (StatusRuntimeException | RejectedExecutionException exception) {
-      logger.debug("A worker call failed", exception);
+      ScaleLoad.addCount("worker_" + io.grpc.Status.fromThrowable(exception).getCode());
       return false;
     }
   }
@@ -221,7 +221,7 @@ final class ProtocolWorker implements BenchWorker {
 
   /** The busiest workflows never leave the cache, so some of their signals must find it empty. */
   private boolean forcesMiss(List<HistoryEvent> events) {
-    return forcesCacheMisses
+    return forcesCacheMisses && ScaleLoad.forcesMisses
         && excessHitCount.get() > 0
         && events.stream().anyMatch(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes);
   }
