@@ -27,12 +27,11 @@ final class CallRetries {
       try {
         return call.get();
       } catch (StatusRuntimeException exception) {
-        ScaleLoad.addCount(exception.getStatus().getCode().name()); if (attempt == 18) ScaleLoad.addCount("over_60s");
-boolean retryable = RETRYABLE_CODES.contains(exception.getStatus().getCode()) || exception.getStatus().getCode() == Status.Code.FAILED_PRECONDITION;
+        boolean retryable = RETRYABLE_CODES.contains(exception.getStatus().getCode());
         if (!retryable || attempt == MAX_ATTEMPTS || Thread.currentThread().isInterrupted()) {
           throw exception;
         }
-        ScaleLoad.sleepMillis((long) Math.min(5000, 100 * Math.pow(1.7, attempt - 1)));
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
     }
   }

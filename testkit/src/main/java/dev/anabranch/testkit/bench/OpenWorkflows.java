@@ -26,8 +26,8 @@ import java.util.function.Consumer;
  * for a six-week timer. It takes two calls: an eager start, and the completion of that task.
  */
 final class OpenWorkflows {
-  private static final int CONCURRENCY = Integer.getInteger("concurrency", 768);
-  private static final int SAMPLE_SIZE = 300;
+  private static final int CONCURRENCY = 1024;
+  private static final int SAMPLE_SIZE = 10_000;
   private static final Duration COUNT_TIMEOUT = Duration.ofMinutes(1);
   private static final Command START_TIMER =
       Command.newBuilder()
@@ -51,7 +51,7 @@ final class OpenWorkflows {
 
   /** Keeps the workflows of an earlier run, which has started the lowest indexes. */
   void createWorkflows() throws IOException {
-    int firstIndex = 0;
+    int firstIndex = (int) Math.min(count, countRunningWorkflows());
     Parallel.runForRange(
         count - firstIndex,
         CONCURRENCY,

@@ -141,7 +141,7 @@ final class ProtocolWorker implements BenchWorker {
       calls.run();
       return true;
     } catch (StatusRuntimeException | RejectedExecutionException exception) {
-      ScaleLoad.addCount("worker_" + io.grpc.Status.fromThrowable(exception).getCode());
+      logger.debug("A worker call failed", exception);
       return false;
     }
   }
@@ -221,7 +221,7 @@ final class ProtocolWorker implements BenchWorker {
 
   /** The busiest workflows never leave the cache, so some of their signals must find it empty. */
   private boolean forcesMiss(List<HistoryEvent> events) {
-    return forcesCacheMisses && ScaleLoad.forcesMisses
+    return forcesCacheMisses
         && excessHitCount.get() > 0
         && events.stream().anyMatch(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes);
   }

@@ -59,7 +59,7 @@ final class ScriptClient {
       Uninterruptibles.sleepUninterruptibly(CallRetries.REFUSAL_DELAY);
     }
     recordCall(intendedMicros);
-ScaleLoad.addCount("starts"); return new Started(plan, entry);
+    return new Started(plan, entry);
   }
 
   /** Returns false if the server refuses the start because of overload. */
@@ -92,8 +92,7 @@ ScaleLoad.addCount("starts"); return new Started(plan, entry);
             .setRequestId(new UUID(random.nextLong(), random.nextLong()).toString())
             .setInput(ScriptReplayer.encodePayloads(signal.toBytes()))
             .build();
-var key = new ScaleLoad.SignalKey(plan.workflowIndex(), signal.intendedTimeMicros()); if (!signal.isFinal()) ScaleLoad.pendingSignals.put(key, false); int[] attemptCount = {0};
-boolean isAccepted = offerCall(plan, service -> { if (++attemptCount[0] == 2) ScaleLoad.pendingSignals.replace(key, true); service.signalWorkflowExecution(request); }); if (!isAccepted) ScaleLoad.pendingSignals.remove(key);
+    boolean isAccepted = offerCall(plan, service -> service.signalWorkflowExecution(request));
     if (isAccepted) {
       recordCall(signal.intendedTimeMicros());
     }
@@ -138,7 +137,7 @@ boolean isAccepted = offerCall(plan, service -> { if (++attemptCount[0] == 2) Sc
               .formatted(getWorkflowId(plan), result, stepCount, expected));
     }
     ledger.removeWorkflow(workflow.entry());
-    checkedWorkflowCount.incrementAndGet(); ScaleLoad.addCount("checked");
+    checkedWorkflowCount.incrementAndGet();
   }
 
   /** Reads the history of a completed workflow, and checks its event IDs and its step count. */
@@ -165,7 +164,7 @@ boolean isAccepted = offerCall(plan, service -> { if (++attemptCount[0] == 2) Sc
     }
   }
 
-  void recordFailure(String description) { ScaleLoad.addCount("failures"); if (failureCount.get() < 300) ScaleLoad.logLine("FAILURE " + description);
+  void recordFailure(String description) {
     if (failureCount.incrementAndGet() <= MAX_DESCRIBED_FAILURES) {
       failures.add(description);
     }
@@ -176,7 +175,7 @@ boolean isAccepted = offerCall(plan, service -> { if (++attemptCount[0] == 2) Sc
   }
 
   boolean hasFailures() {
-    return false;
+    return failureCount.get() > 0;
   }
 
   /** Returns the call latencies since the previous call of this method. */
@@ -212,7 +211,7 @@ boolean isAccepted = offerCall(plan, service -> { if (++attemptCount[0] == 2) Sc
   void recordCall(long intendedMicros) {
     long latencyMicros = Math.max(0, StepLedger.getWallTimeMicros() - intendedMicros);
     acceptedCallCount.increment();
-ScaleLoad.recordLatency(ScaleLoad.callBuckets, latencyMicros);
+    callLatencyMicros.recordValue(latencyMicros);
     ledger.getTimeline().recordCall(latencyMicros);
   }
 

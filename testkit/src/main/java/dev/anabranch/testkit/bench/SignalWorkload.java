@@ -28,7 +28,7 @@ final class SignalWorkload implements Workload {
   private static final int HOT_MAX_SIGNAL_COUNT = 3_000;
 
   /** Few enough to stay in the caches of three workers. */
-  private static final int PREPARATION_CONCURRENCY = Integer.getInteger("concurrency", 768);
+  private static final int PREPARATION_CONCURRENCY = 384;
 
   private static final int ATTEMPTS_BEFORE_BACKOFF = 16;
   private static final Duration STEP_WAIT_TIMEOUT = Duration.ofMinutes(10);
@@ -104,7 +104,7 @@ final class SignalWorkload implements Workload {
     int roundCount = shape.maxInitialSignalCount() + 1;
     int[] startRounds = ThreadLocalRandom.current().ints(newCount, 0, roundCount).toArray();
     for (int round = 0; round < roundCount; round++) {
-runPreparationRound(round, startRounds); ScaleLoad.stage = "round" + round;
+      runPreparationRound(round, startRounds);
     }
   }
 

@@ -28,7 +28,7 @@ final class StepLedger {
     /** The highest attempt of each step that was executed in another than its first. */
     private final Map<Integer, Integer> lastAttempts = new HashMap<>(0);
 
-    private boolean sequenceEnded; final int[] ackDeciseconds = new int[48];
+    private boolean sequenceEnded;
 
     private Entry(int workflowIndex, long intendedStartMicros) {
       this.workflowIndex = workflowIndex;
@@ -81,7 +81,7 @@ final class StepLedger {
     }
 
     private synchronized void markAcknowledged(int stepIndex) {
-      acknowledgedSteps.set(stepIndex); ackDeciseconds[stepIndex] = (int) (System.currentTimeMillis() / 100 % 1_000_000_000);
+      acknowledgedSteps.set(stepIndex);
     }
   }
 
@@ -152,8 +152,7 @@ final class StepLedger {
     long nowMicros = getWallTimeMicros();
     boolean endsSequence = endingSequences;
     Entry entry = entries.get(step.workflowIndex());
-Boolean isRetried = ScaleLoad.pendingSignals.remove(new ScaleLoad.SignalKey(step.workflowIndex(), step.triggerTimeMicros())); if (isRetried != null) ScaleLoad.recordLatency(isRetried ? ScaleLoad.retriedBuckets : ScaleLoad.stepBuckets, nowMicros - step.triggerTimeMicros());
- if (entry == null && isShared) {
+    if (entry == null && isShared) {
       // Only the process that started a workflow knows when its first step was due.
       if (step.triggerTimeMicros() != 0) {
         recordStep(nowMicros - step.triggerTimeMicros());
@@ -163,7 +162,7 @@ Boolean isRetried = ScaleLoad.pendingSignals.remove(new ScaleLoad.SignalKey(step
           step.triggerTimeMicros() == 0 ? entry.intendedStartMicros : step.triggerTimeMicros();
       recordStep(nowMicros - triggerMicros);
     } else {
-      repeatedStepCount.increment(); ScaleLoad.addCount("repeats"); ScaleLoad.repeatLog.println(step.workflowIndex() + " " + step.stepIndex() + " " + nowMicros / 100_000 % 1_000_000_000 + " " + (entry == null ? -1 : entry.ackDeciseconds[step.stepIndex()]));
+      repeatedStepCount.increment();
       untrackedStepCount.add(entry == null ? 1 : 0);
     }
     return new StepPayload(step.workflowIndex(), step.stepIndex(), nowMicros, endsSequence)
@@ -182,7 +181,7 @@ Boolean isRetried = ScaleLoad.pendingSignals.remove(new ScaleLoad.SignalKey(step
   }
 
   /** Records that the server has acknowledged {@code result} of {@link #executeStep}. */
-  void recordAcknowledgement(byte[] result) { ScaleLoad.firstAckMillis.compareAndSet(0, System.currentTimeMillis()); ScaleLoad.addCount("saved");
+  void recordAcknowledgement(byte[] result) {
     StepPayload step = StepPayload.decodeFrom(result, true);
     Entry entry = entries.get(step.workflowIndex());
     if (entry != null) {

@@ -49,7 +49,7 @@ final class WorkerFleet implements BenchWorker {
               .directExecutor()
               .intercept(
                   MetadataUtils.newAttachHeadersInterceptor(headers),
-                  new SdkCallOptions(), new SingleWakeUpInterceptor(),
+                  new SdkCallOptions(),
                   missCounter)
               .build();
       channels.add(channel);
@@ -69,7 +69,7 @@ final class WorkerFleet implements BenchWorker {
     @Override
     public <Q, R> ClientCall<Q, R> interceptCall(
         MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-      return next.newCall(method, options.withDeadlineAfter(CALL_TIMEOUT).withCompression("gzip").withWaitForReady());
+      return next.newCall(method, options.withDeadlineAfter(CALL_TIMEOUT).withCompression("gzip"));
     }
   }
 }
