@@ -183,3 +183,56 @@ instances that both states share, and at most 128 activities without their own p
 
 The simulator ran workflows of 200 and 2,000 activities under a profiler, once each. The samples outside its invariants, relative to those inside them, fell from 1.72 to 1.08. Its total CPU time per activity did not change
 beyond the noise, at 2.3 to 2.6 times that of 200, but the invariants are quadratic too. Real processes were not measured. Six listeners still scan the list once per decision, at 1 to 4% of the samples each.
+
+## Pacing an old backlog
+
+Workers that return to a backlog keep as many calls in progress as they have polls, and another queue's signals wait behind them.
+
+| Option | Result |
+| --- | --- |
+| A permit of the pacing budget at the leader, with a longest delay | Rejected on paper. A claim holds its poll for 250 ms, so the rate could not fall below four tasks per poll and second. Thousands of polls would not be slowed |
+| A rate at the rendezvous node | Rejected on paper. A node whose fetch returns nothing forgets the backlog, and new tasks overtake it whatever their priority |
+| The budget of the rebuilds | Rejected on paper. Its debt of up to 2 s would stall dispatch after a failover, and the backlog's own commits would count as live |
+| **Delay the fetched batch at the poll's node, with a budget of its own** | Chosen. The order of the queue holds |
+
+The budget follows the starts and signals of the workflows that own no old task. A queue that tasks join half as fast as they leave it is not paced: its
+steady load could otherwise be held below its demand to protect a few signals. Workflows of chained steps are therefore never paced, only wide fan-outs.
+
+`check --scenario backlog --nodes 1 --scale 0.1 --load 5`, with the active node on one core:
+
+| Server | Signal p99: steady, beside the backlog | Activities per second |
+| --- | --- | --- |
+| Before | 16.6, 83.4 ms | 1,278 |
+| Paced | 15.1, 27.6 ms | 899 |
+| Also pacing by the p99, three runs at a load average of 125 | 13.5, 64.3; 13.5, 40.5; 11.6, 19.4 ms | 655; 638; 815 |
+
+Twice the steady value is met in two of these four runs. The first fetch and the first assignment are not limited, and may cause the rest. Timers and failing activities were not measured.
+
+One run on a machine that ran three other scenarios, with the checker on one core, had a p99 of 721 ms before the workers returned and 5.1 s afterwards. It shows nothing about the pacer, and was not explained.
+
+## Recovery, against 0.3.0
+
+One run had not been normal 40 s after the overload, beside builds on the same four cores. The guess was that the guaranteed starts kept a small site saturated. That was wrong: side by side on an idle
+machine, with one core per active node and `overload --duration 60s`, both releases recovered. One run each.
+
+| Server | Peak steps/s | Mean, lowest 10 s | Latency normal after |
+| --- | --- | --- | --- |
+| 0.3.0 | 1,741 | 94%, 87% | 10 s |
+| 0.4.0 | 2,137 | 85%, 76% | 8 s |
+
+The lowest interval of 0.4.0, 1,613 steps/s, is above that of 0.3.0, 1,518. Its closed loop varied as much, from 1,502 to 2,106.
+
+A later run of four minutes peaked at 2,644 steps/s and recovered in 8 s. Its mean was 85%, and 6 of 24 intervals were below 80%, the lowest at 68%. Five are within 4 points of 80%. The dips recur every 70 to 80 s, and were not profiled.
+
+## Repeated starts
+
+A repeated start had the chance of a new one. The guaranteed starts now go only to a workflow ID that has been refused for half as long as the longest of the last second.
+First in, first out for all starts was rejected on paper: at three times the capacity every client would then wait until its deadline.
+
+## A load that stopped after a failover
+
+`failover-at-peak --rate 1500` ran no step from 25 to 29 s after the kill on, in two of two runs. The server was healthy. A signal to a workflow whose start is stranded now gets `UNAVAILABLE` instead of `NOT_FOUND`, the load generator
+exhausted its retries, and it stops at its first failure. At 100 steps/s a start is rarely stranded. The generator now treats that answer as a refusal, and sends the signal when the site is back.
+
+With that, three runs at 1,200 steps/s on one node of three cores had a p99 of 75, 43 and 30 ms from 20 to 30 s after the kill, and 73, 42 and 40 ms before it. The backlog of the outage was gone after about 16 s.
+No change to the server was made for this.

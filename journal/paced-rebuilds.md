@@ -267,3 +267,31 @@ kept every promise. The other two were stopped before their verdicts. No run on 
   of the code cache starts.
 - A signal that follows the tail. The geometric mean ignores pauses on purpose, and the target is a p99.
 - A network with short round trips, where the steady p99 is lower and the ratio is harder to meet.
+
+## The first second, and the tail
+
+A trace of the controller showed that the work did not obey it. In the first second after the heal, a node did 8,500 units at a rate of 400 to 1,000 per second. Each of 12 partitions stored 64 transitions
+before its first permit, prepared up to 128 branch switches ahead, and read 128 KiB for each site. The debt is capped at 2 s, so all those permits fell due together 2 s later. Afterwards each batch of 64 switches held a loop for tens of milliseconds.
+
+`stranded-storm --nodes 1 --scale 0.04 --load 1`, with one core for each node and one for the checker, on a busy machine. One run each, and each row includes those above it.
+
+| Change | Old site's p99: steady, first 5 s, whole, ms | New site's | Reconciliation, s |
+| --- | --- | --- | --- |
+| Before | 24, 406, 125 | 23, 138, 72 | 30 |
+| Batches of 12 instead of 64 | 24, 163, 87 | 25, 227, 69 | 43 |
+| A permit before the first batch, reads 8 ahead, and segments of 16 KiB of a replaced log. Disturbed by the disk | 82, 140, 112 | 73, 160, 114 | 42 |
+| Batches and reads of 16, and the rate falls while 1% of the commits take twice the steady p99 | 24, 105, 48 | 26, 63, 42 | 45 |
+
+The third row cannot be compared, so the gains of the last two changes were not separated. Lower latency costs half as much time again.
+
+**Wrong guess**, since the first version: that the margin decides the p99. The size of the unpaced bursts did.
+
+The final code, three runs of each size. The larger has three cores per node on an otherwise idle machine, beside two other scenarios.
+
+| Scale | Old site's p99, as a multiple of its steady value | New site's | Steady p99, ms | Reconciliation, s |
+| --- | --- | --- | --- | --- |
+| 0.04 | 2.5; 1.7; 2.5 | 2.2; 1.5; 2.0 | 21 to 33 | 45; 46; 54 |
+| 0.15 | 3.1; 2.7; 4.0 | 2.1; 3.0; 2.2 | 10 to 12 | 36; 37; 43 |
+
+**The target is still missed.** At a steady p99 of 11 ms the first 5 s have 60 to 108 ms at the old site, and the rest 19 to 56 ms. The earlier code was not run at that size, nor was any run at the full size or beside updates.
+Next to try: the controller sees commits only, and not the wait for a loop or a read before them; and a standby does not compile the code of a branch switch before it needs it.
