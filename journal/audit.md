@@ -3,7 +3,9 @@
 A model that wrote neither the server nor `anabranch check` did this audit and wrote this page. It
 read the requirements, the docs and the administration protocol, and none of the checker's code.
 
-**Result.** Twelve runs recorded 3.0 million calls. They found one violation of promise 2, which is
+This page has four audits. The [fourth](#fourth-audit-the-final-code-of-release-040) covers the current code.
+
+**Result of the first.** Twelve runs recorded 3.0 million calls. They found one violation of promise 2, which is
 fixed, and one undocumented exception to it. The last four runs, on the three commits marked final, passed every rule.
 
 ## Method
@@ -239,3 +241,117 @@ A tenth run ended early without a verdict. Its script restarted one of two kille
 
 **Not checked:** power cuts, old disks, corrupt pages, clock skew, backups and upgrades; the HTTP API, fairness, rate limits and the size of the lag under its limit;
 Java and TypeScript clients; any high rate. The new rules were not tested against damaged records. No random seed was run after bfd1caef.
+
+## Fourth audit: the final code of release 0.4.0
+
+A model that wrote none of the product ran this audit. It changed only tests, the checker's record and the simulator. For three findings it wrote
+the failing test, and for two of those a trial fix. The final code is 9937af22.
+
+**Result.** The simulator and `anabranch check` found three wrong answers, which are fixed. Fourteen runs with the audit's own clients recorded 94,061 calls, and breached no promise.
+The numbers of seeds and scenarios stayed below the goals, because eight shared cores carried only two or three clusters.
+
+| Finding | Found by | Outcome |
+| --- | --- | --- |
+| A retried start began a second run, after the deletions of its chain's last run and of a later chain | Seeds 4001298 and 4002017 | [Fixed](bugs/start-retried-after-two-deletions.md) |
+| A retried cancellation of a stranded start got `NOT_FOUND`, or cancelled a later run | `failover --seed 21` | [Fixed](bugs/cancel-retry-after-stop-marker.md) |
+| A second reset delivered signals twice, if a workflow task had completed during the first | Seed 4012847 | [Fixed](bugs/reset-during-a-workflow-task.md) |
+| The scrubber reported a torn page that the log had yet to rewrite. No client could read it | Seed 4002158 | [Fixed](bugs/scrubber-before-replay.md) |
+| Retention waited 10 minutes for an archived run whose close had been stranded | The archive's run | Fixed |
+
+### Runs with the audit's clients
+
+The harness of the third audit got four additions. It is not in the repository.
+
+- A third of its calls went through the HTTP API, 19,616 in all, and retries changed between HTTP and gRPC.
+- With a lag limit of 2 s, no start or signal may be accepted after 5 s of held replication. That held for 529 calls.
+- In a namespace with an archive in a directory and a retention of 15 s, all final histories came from the archive. The usual rules judged them.
+- A Go program with default SDK options had clients and workers at all three sites. Its activities counted how many of them ran at once.
+
+| Commit | Faults | Namespaces | Calls | Result |
+| --- | --- | --- | --- | --- |
+| d5a50784 | Six node kills, six graceful failovers | Concurrency limits | 15,337 | Passed. 10 of 2,607 queries timed out at one kill |
+| 0cf1e370 | Three drains | 101 with `forward-writes` | 2,822 | No call failed |
+| 0cf1e370 | Wiped sites, six sequences | Default, lag limit | 12,506 | Passed |
+| 8b72e38e | The other three sequences, long holds | Multi-site, lag limit | 10,034 | Passed |
+| 847f4523 | Nodes and sites | Archive | 3,451 | The late deletion above |
+| 7c711e9d | Nodes and sites | Default, one marked type | 5,694 | Passed |
+| 7c711e9d | Repeated forced failovers | Forwarding, archive | 5,023 | Passed, with limit 1 |
+| 7c711e9d | Graceful failovers, drains, node faults | Concurrency limit, multi-site | 4,609 | Passed |
+| 0dde9945 | Long lag, with snapshots | Default, lag limit | 7,105 | Passed |
+| 0dde9945 | Three drains | 101 with `forward-writes` | 2,625 | No call failed |
+| 0dde9945 | Wiped sites | Default, multi-site | 5,488 | Passed |
+| 9937af22 | Nodes and sites | Default, one marked type | 6,139 | Passed |
+| 9937af22 | Two sites down | Default, multi-site | 9,006 | Passed, with limits 1 and 2 |
+| 9937af22 | Graceful failovers, node faults | Concurrency limit, multi-site | 4,222 | Passed |
+
+With limits of 10 for the queue and 3 per key, workers reached both and exceeded neither in 8,597 attempts. The longest pause of that queue was 5.2 s.
+No paused run started a task. The first two drains of a run moved all 101 namespaces in 12 to 15 s each.
+
+The rules reported four documented limits:
+
+1. An update and a signal took effect after their retries had got `NOT_FOUND`. Each had an HTTP attempt that its client had abandoned, and
+   [such an attempt goes on](../docs/guarantees.md#a-proxy-can-deliver-an-attempt-that-its-client-has-abandoned). The record cannot prove which attempt it was.
+   Two cases in eleven runs make this the limit that users are most likely to meet. Cancelling a call when its HTTP connection closes would narrow it.
+2. The active site was killed while a standby was restarting. No site was active until it returned, because the global group [needed both](../docs/node-failures.md#restart-of-a-whole-site).
+3. A site that had lost all disks had no record of a rollback that it had shown before.
+4. `rollback steps` omitted the repeated steps of workflows that retention had deleted, and counted those workflows.
+
+One report was the harness's fault: it had paused one workflow twice, and the other unpause ended the pause.
+
+### Simulator
+
+Seeds 4,000,001 to 4,018,000 ran on seven commits. Nine failed, and none of the last 4,000. Only the last 1,000 ran on the final code.
+Two seeds in three pack histories into blocks of one or two pages. A seed costs about 2.7 processor seconds. The profile is flat: the invariants take 15%,
+and garbage collection about 3% in a young JVM, so nothing was changed.
+
+Four failures are in the table of findings. The other five, and one of the third audit, were errors of the simulator:
+
+| Seed | Error | Change |
+| --- | --- | --- |
+| 4001065 | A site that has reclaimed a tombstone lacks the barrier of an abandoned activity too | `StateFoldInvariant` treats it like that of a pending one |
+| 4005103, 4006389 | With a site on old disks, the global group assumed a restore. It listed an operation as dropped that was never acknowledged | Permitted in that case. Acknowledged operations must still stand |
+| 4007030, 4011247 | A retried reset returned the run that a signal had reopened in place of its own | Permitted: that run takes the request ID by design |
+| 3007585 | A client drew one paused node for every attempt | It avoids a node after three timeouts in a row. This seed was not replayed on its commit |
+
+### Scenarios
+
+The outage runs had one node per site, except the first runs of seeds 1 and 21. Each includes the eight failovers of its seed. None ran on the final code: the commits were d5a50784 to 0dde9945.
+
+| Scenario | Passed | Failed |
+| --- | --- | --- |
+| `failover --outage 30s` | Seeds 2 and 4 to 7 | Seed 1 twice, and seed 3 |
+| `failover --outage 3m` | Seeds 11 to 15 | |
+| `failover --outage 30s --retire` | Seeds 22 to 26, and 21 after the fix | Seed 21: the cancellation above |
+| `node-faults` | Seeds 2 to 5 and 11, and 1 at its second run | Seed 1 |
+| `soak --duration 30m` | Once, on d5a50784 | |
+
+Outside the hold and the failover, 10,953 of 10,989 control operations succeeded at their first attempt (99.7%). The worst run had 98.0%.
+
+- The first run of `failover` seed 1 shared eight cores with four other clusters. 220 requests had no answer in time, which is the known issue of a starved machine.
+- Its second run, and seed 3, missed the 99%, with 9 of 447 and 5 of 488. In seed 3, admission had refused them on saturated cores. The checker
+  did not record the errors of seed 1, and now does.
+- In `node-faults` seed 1, the logs of the replicas show that the leader of four partitions had excluded a silent voter, and was then cut off itself.
+  Those partitions waited for it, as documented, and a graceful failover to that site was refused. `/ready` does not show that a running voter is excluded.
+  Seed 3 had a similar wait once, also on saturated cores. Six other one-way cuts paused writes for 1.6 to 4.7 s.
+- Three runs have no verdict. One was ended to free cores, and the auditor deleted the data directories of two by mistake. All three seeds passed later.
+
+### Scripts that reproduced earlier bugs
+
+Of 99 scripts, 75 pass and none shows its bug. They ran on commits from d5a50784 to 705e203b.
+
+- 23 cannot set up their case: they strand an acknowledged control operation, or a delivered message. One new script replaces them. With replication held, it sends nine kinds of
+  control operation and five kinds of message, and none is acknowledged or delivered. One more script needs a query that [now waits](../docs/workers.md) for a confirmation.
+- Seven were adapted to a documented answer or wait. Nobody else has reviewed those changes, or the replacement.
+- Another new script lets release 0.3.0 re-inject an update, and upgrades. A poll and a retry return its outcome, and it is applied once.
+
+### Reviews
+
+A reading of `api.http2` and `GrpcStream` found no defect. It covered flow control, the order of HPACK blocks, stream states, the size of trailers and graceful closes.
+The changes to existing tests since the third audit, and six earlier ones, weaken no assertion. `CongestionWindowTest` has one looser bound, which two exact ones cover.
+`BatchAbsenceRollbackTest` is the test that `TargetCall` lacked. Its four cases fail without the second read.
+
+**Wrong guesses.** Five clusters on eight cores gave fewer results than three, because every timeout needed an explanation. `chrt` and `nice` rank processes only
+within one session if the kernel has autogroups. An archive of loaded classes saved 30% of a command's start, too little to use.
+
+**Not checked:** power cuts of real machines, clock skew, S3 as the archive's store, Java and TypeScript clients outside `anabranch check`, fairness, rate limits and any high rate.
+The new rules were not tested against damaged records.
