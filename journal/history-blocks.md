@@ -81,6 +81,24 @@ The long histories ran again on three shared cores, with 700 workflows and sizes
 
 The first version of that rule ran only where a head row was due anyway. `PackingPolicyTest` showed that it missed a run whose last transition had just written one.
 
+The chosen rule (8a74b41e, cafbd99c) with the same 700 workflows, one run each:
+
+| Partitions | CPU µs | Reads of histories, and packing | Compaction | KB written | RocksDB; pages, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 2,864; 2,570 | 1,568; 1,434 | 64; 62 | 20.3; 20.1 | 117; 51 |
+| 1 | 2,672; 2,541 | 1,511; 1,469 | 54; 48 | 17.9; 17.0 | 77; 120 |
+
+A partition remembers 256 evictions, and a workflow that returns while it is remembered counts as busy. With 88 workflows per partition, most therefore stay unpacked.
+These runs also have the [cheaper write buffer](store-cpu.md). The gain of a quarter in throughput was not measured again with this rule.
+
+With 5,000 workflows of 150 events and sizes divided by 32, a step wrote 18.4 and 20.4 KB, and compaction took 43 and 56 µs. Ten times the workflows therefore wrote a quarter more, and doubled the compaction.
+The two runs differ in machine and build.
+
+`check --scenario node-faults` passed on seeds 21 and 22 with every workflow packed at 600 bytes. Each node had about 11 MB of pages.
+
+**Unexplained: a burst of large histories is slow.** On three nodes with 18 cores, writing 6.5 GB as workflows of 50 signals of 20 KB had not finished after 300 s, which is under 22 MB/s. 1.5 GB as workflows of 5 such signals, which are not packed, took 17 s.
+On three shared cores both shapes finished without an error, at 14 and 21 MB/s. No run had the large shape without packing. The suspect is that each frame of a backlog makes every replica rewrite the rest of the extent.
+
 ## Wrong guesses
 
 - **Packing at 8 KiB would cost what it saves.** It cost 160 µs more. The deletion of packed rows makes every replica read and rewrite the extent, and that read merges operands from many files.

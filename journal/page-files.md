@@ -62,6 +62,16 @@ The fixed 64 MiB/s needed three hours for 600 GB, on an idle site too. A source 
 `CopyBenchmark` copied 2 GB during 1,000 commits a second, with all three nodes in one process on three shared cores. In its one run the copy reached 74 MB/s, and the commits' p50 and p99 went
 from 0.5 and 3.6 ms to 0.9 and 7.9. The margin above 1.4 times the baseline was then 0.3 ms, and is now 1 ms. That was not measured again, so **500 MB/s has not been shown**.
 
+Later, one of three real nodes was wiped during `cold`. The store had incompressible signals of 20 KB. One run each; the p99 is the median of each second's p99.
+
+| Data | Cores; steps/s | Copied | MB/s | Step p99 before; during; worst second, ms |
+| --- | --- | --- | --- | --- |
+| Rows | 18 idle ones; 1,500 | 1.7 GB | 155 | 16; 20; 74 |
+| Rows | 3 shared ones, with the load generator; 200 | 0.8 GB | 65 | 17; 57; 123 |
+| Mostly pages | The same | 1.6 GB | 95 | 16; 29; 123 |
+
+The run with 10 GB of pages on idle cores timed out while it [wrote its data](history-blocks.md#which-histories-are-packed). The 1.5 GB of the last row took 2.3 GB of pages, because a block holds few such signals.
+
 ## Wrong guesses
 
 - **A copy must wait for the newest entry of its chunks,** as that of rows does. Seeds 42 and 70 deadlocked: the next leader could commit that entry only with the copying replica. Pages that are ahead of the rows are harmless, so the wait is gone.
