@@ -47,5 +47,14 @@
         <targetPath>dev/anabranch/testkit/cluster</targetPath>
       </resource>
     </resources>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Tests here find a free range of ports and then bind it, which races between JVMs. -->
+          <forkCount>1</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
   </build>
 </project>
