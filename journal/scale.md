@@ -135,3 +135,61 @@ loss of a node and of the active site? What is the highest rate, what limits it,
 
 One 32-core machine cannot answer it. It saturates at 3 x 10 nodes and 1,000 steps/s (above), and 90 nodes need about 500 GB of disk for that population.
 The node count is part of the question, so the smallest cluster has 90 servers, load generators for 45,000 steps/s, and a deployment of 3 x 3 nodes on equal machines for the comparison.
+
+### Procedure
+
+One run of f8a3a581 on 114 guests with 475 cores, for 70 minutes and 531 core-hours. docs/performance.md has the machines and the results. The whole procedure first ran twice as five nodes and two generators on two cores.
+
+| Need | Why `bench` did not do | What ran |
+| --- | --- | --- |
+| Several rates and faults on one population | A failed call ends `bench` and deletes its population file, and the population took 37 minutes | `ScaleLoad` (548eaa0f, removed in 1c005498): one process per generator, which reads its rate from a file |
+| Clients that follow the active site | It has fixed addresses | Health checks as in the HAProxy example. Each worker has two addresses of its own site. Retries back off from 0.1 to 5 s, and do not end after a minute as an SDK's do |
+| Latency after a rollback | A step's index then belongs to another signal, so `bench` counts a new step as a repeat, and an old one as slow | The time from each signal to the first execution of the step that it causes, in buckets of 4% that were merged over the generators |
+| Held replication, with leases flowing | A cap on the link also ended the lease, in the second series | `ptrace` stopped each node's thread `peer-network-0` while it waited in epoll. The lag window began 0.3 s before that |
+
+The population was 29 million steps and 28.2 million short workflows, written at the same time. The steps went at 14,000 to 18,000 per second, and the last short workflows alone at 36,000.
+Workers missed their caches only afterwards, so the disk cache was empty. Its hits per step rose from 0.18 to 0.55 in six minutes, and the p50 fell from 62 to 30 ms.
+
+### The clients' record
+
+| Check | Result |
+| --- | --- |
+| `check --scenario external`, through all faults | Passed: 13,266 saved steps, 8,051 signals, 74 forks, 332 re-injected inputs |
+| The result of each signalled workflow against its signals and executed steps | 2,564,973 were right. One wait got `NOT_FOUND` for a stranded start, as documented. Its history was read afterwards: completed, with each of 32 signals once and 31 steps |
+| Accepted signals without a step | None |
+| Short workflows | The count of running workflows was exact, and so were 169,200 sampled histories |
+| Each of 75,663 repeated executions is in `rollback steps` | Yes, by workflow ID and step index. The report had 75,750 rows |
+| A repeated step had been acknowledged inside the lag window | 74,760 of 74,761. For 846 more the generator had dropped the time, and 56 had no acknowledgement |
+
+The one other acknowledgement came 103 s after the kill, and 0.9 s before the repeat. Its workflow's three earlier steps were acknowledged in the last 0.5 s before the kill. That fits the documented
+answer to a repeated result that a losing branch has stored. I did not read that history before the machines were gone, so it is an inference.
+
+About 14,300 signals waited over a minute for stranded starts, and an SDK would have failed them. The workload exaggerates that, because it replaces a busy workflow after 30 signals.
+The run has no forked history above 450 events, so it says nothing about large rebuilds.
+
+### What grows with the node count
+
+| At the highest rate tried | 3 nodes | 30 nodes |
+| --- | --- | --- |
+| Steps/s per node | 1,660 | 820 |
+| Server CPU per step, ms | 1.35 | 2.07 |
+| Network and kernel per step, ms | 0.6 | 1.3 |
+| Data KB per step between the site's nodes | 8.3 | 11.1 |
+| Stolen CPU time: mean; worst node | 2.6; 4% | 11; 46% |
+| Packets sent per node and second, while the population was written | 5,800 | 24,000, at less than half of the work per node |
+
+Packets grow most. A node of 30 has 615 peer connections, so a cycle's messages rarely share a packet, as the simulator's frame counts had predicted. These guests pay about 27 µs per packet, counting both directions.
+The profile of a node is flat: data loops 54%, gRPC 18%, the log's writer 9%, with `send` at 7%. **Nothing was fixed.** Few fixed sets of followers per leader remain the first thing to try,
+and then 128 partitions against 512. The comparison is not clean, because the three nodes were less disturbed, and the worst of 30 machines is worse than the worst of three.
+
+Two further findings are open:
+
+- Stolen time moved between the guests. Evicted nodes that were healthy again sat out their doubled wait and filled the limit of one in five, so a node that then lost 40% of its CPU kept its leaders.
+- `rollback steps` took 252 s for 75,750 rows, during the completion of all workflows. It reads its pages one after another.
+
+### Wrong guesses
+
+- I expected 35,000 steps/s for the population, from the CPU per step on one machine. The network's CPU halved that.
+- From the population's 18,000 steps/s, I expected saturation below 25,000 at the second site, and ended the rates there. It held 98% of them, so the saturation throughput is unknown.
+- I blamed CPU starvation for the early end of `bench` at 3 x 30 with 1,024 partitions. A repeat had 56% of the machine idle, a client that could not connect for 30 s, and 12,562 unhandled exceptions in Netty pipelines.
+  Lowering the link emulator's limit of open files on 3 x 3 nodes gave the same error and the same warnings, with `Too many open files`. It relays every connection between the sites, and had a limit of 20,000.

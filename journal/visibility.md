@@ -121,3 +121,6 @@ the list took as long as the calls. Reading the next page during the calls of th
 
 A cluster of 0.3.0 with 20,000 workflows was upgraded, and its counts were right at once. Its active site was then killed during a batch of 16,000 signals from Temporal's CLI.
 Python's SDK read every history afterwards: each target had exactly one signal.
+
+The final measurement, at 0dde9945, is in docs/performance.md. It had two shared cores and one site, where the batch sent 2,400 to 2,900 signals per second. A repeat of the runs on six idle cores, three side by side,
+exceeded its timeout of 300 s without output, so the batch's rate on such a node with 25 concurrent loads is unknown.
