@@ -80,7 +80,7 @@ More connections give the server smaller batches, so the workload is not easier.
 
 ## Release 0.4.0 against 0.3.0
 
-6f1198a6 against 35d1c5df; [the results](../docs/performance.md#cold-steps-per-core) have the command. The virtual cores waited for the host for 678, 703 and 526 s in the new runs,
+6f1198a6 against 35d1c5df; [the results](performance-of-earlier-releases.md#cold-steps-per-core) have the command. The virtual cores waited for the host for 678, 703 and 526 s in the new runs,
 and for 984, 456 and 314 s in the old. The runs above mostly waited under 7 s, so their rates are not comparable. Medians of the closed loops, in µs per step:
 
 | Threads | Active, 0.4.0 | Active, 0.3.0 | Standby, 0.4.0 | Standby, 0.3.0 |
