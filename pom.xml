@@ -4,7 +4,7 @@
 
   <groupId>dev.anabranch</groupId>
   <artifactId>anabranch</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Anabranch</name>
   <description>A multi-site durable workflow engine, compatible with Temporal's API</description>

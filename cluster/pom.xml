@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.anabranch</groupId>
     <artifactId>anabranch</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>anabranch-cluster</artifactId>

@@ -6,7 +6,10 @@ public final class FormatVersions {
   /** The formats of release 0.3.0. */
   public static final int VERSION_3 = 3;
 
+  /** The formats of release 0.4.0. */
   public static final int VERSION_4 = 4;
+
+  public static final int VERSION_5 = 5;
 
   /** The oldest version whose data directories and backups this release opens: that of 0.1.0. */
   public static final int OLDEST_SUPPORTED = 1;
@@ -18,7 +21,7 @@ public final class FormatVersions {
   public static final int OLDEST_PEER = VERSION_3;
 
   /** The version that this release writes to disk and uses within a site. */
-  public static final int CURRENT = VERSION_4;
+  public static final int CURRENT = VERSION_5;
 
   private FormatVersions() {}
 

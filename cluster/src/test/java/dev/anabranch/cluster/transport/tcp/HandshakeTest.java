@@ -27,7 +27,7 @@ final class HandshakeTest {
     handshake.setDeploymentFormat(() -> FormatVersions.VERSION_4);
 
     assertThatThrownBy(() -> checkHello(hello))
-        .hasMessageContainingAll("versions 1 to 3", "version 4", "upgrade the older node");
+        .hasMessageContainingAll("versions 1 to 3", "versions 4 to 5", "upgrade the older node");
   }
 
   @Test
@@ -42,7 +42,7 @@ final class HandshakeTest {
   @Test
   void refusesVersion3InTheSameSite() {
     assertThatThrownBy(() -> checkHello(createHello("east", FormatVersions.VERSION_3)))
-        .hasMessageContainingAll("versions 1 to 3", "version 4", "stop all nodes of site east");
+        .hasMessageContainingAll("versions 1 to 3", "version 5", "stop all nodes of site east");
   }
 
   @Test

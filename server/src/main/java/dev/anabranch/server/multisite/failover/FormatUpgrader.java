@@ -13,16 +13,16 @@ import dev.anabranch.protocol.transport.FormatRange;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.NamespaceEpochs;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raises the deployment's format version to {@link FormatVersions#CURRENT} once every member of
- * every site that is not retired supports it. It runs on the loop of the global leader's session.
+ * Raises the deployment's format version to the highest one that every member of every site that is
+ * not retired supports. It runs on the loop of the global leader's session.
  */
 final class FormatUpgrader {
   private static final Logger LOGGER = LoggerFactory.getLogger(FormatUpgrader.class);
@@ -56,29 +56,32 @@ final class FormatUpgrader {
     if (writer.getStaged().getFormatVersion() >= FormatVersions.CURRENT) {
       return;
     }
-    Set<NodeId> upgradedNodes = new HashSet<>();
+    Map<NodeId, Integer> maxVersions = new HashMap<>();
     for (NodeId node : listRequiredNodes()) {
       Futures.handleOnLoop(
           loop,
           context
               .transport()
               .call(node, GET_FORMAT_RANGE, Empty.getDefaultInstance(), POLL_INTERVAL),
-          range -> {
-            if (range.getMaxVersion() >= FormatVersions.CURRENT) {
-              upgradedNodes.add(node);
-            }
-          },
+          range -> maxVersions.put(node, range.getMaxVersion()),
           error -> LOGGER.debug("{} did not report its format range", node, error));
     }
-    loop.schedule(POLL_INTERVAL, () -> finishRound(upgradedNodes));
+    loop.schedule(POLL_INTERVAL, () -> finishRound(maxVersions));
   }
 
-  private void finishRound(Set<NodeId> upgradedNodes) {
+  private void finishRound(Map<NodeId, Integer> maxVersions) {
     List<NodeId> pendingNodes =
-        listRequiredNodes().stream().filter(node -> !upgradedNodes.contains(node)).toList();
-    if (pendingNodes.isEmpty()) {
-      LOGGER.info("Raising the deployment's format version to {}", FormatVersions.CURRENT);
-      writer.stageChange(this::raiseFormatVersion);
+        listRequiredNodes().stream()
+            .filter(node -> maxVersions.getOrDefault(node, 0) < FormatVersions.CURRENT)
+            .toList();
+    int commonVersion =
+        pendingNodes.stream()
+            .mapToInt(node -> maxVersions.getOrDefault(node, 0))
+            .min()
+            .orElse(FormatVersions.CURRENT);
+    if (commonVersion > writer.getStaged().getFormatVersion()) {
+      LOGGER.info("Raising the deployment's format version to {}", commonVersion);
+      writer.stageChange(change -> raiseFormatVersion(change, commonVersion));
     } else if (!pendingNodes.equals(loggedPendingNodes)) {
       loggedPendingNodes = pendingNodes;
       LOGGER.info(
@@ -90,9 +93,15 @@ final class FormatUpgrader {
     pollNodes();
   }
 
-  /** Earlier releases began no epoch when all sites of a namespace had lost their disks. */
-  private void raiseFormatVersion(DirectoryChange change) {
-    change.raiseFormatVersion(FormatVersions.CURRENT);
+  private void raiseFormatVersion(DirectoryChange change, int version) {
+    change.raiseFormatVersion(version);
+    if (change.getBase().getFormatVersion() < FormatVersions.VERSION_4) {
+      beginMissingEpochs(change);
+    }
+  }
+
+  /** Releases before 0.4.0 began no epoch when all sites of a namespace had lost their disks. */
+  private void beginMissingEpochs(DirectoryChange change) {
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (!namespace.hasEpoch()
           && NamespaceEpochs.listSourceSites(namespace).stream()
