@@ -1,5 +1,6 @@
 package dev.anabranch.server.node;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
@@ -196,6 +197,7 @@ public final class ServerProcess implements Closeable {
   @Override
   public void close() throws IOException {
     LOG.info("Node {} is stopping", config.getNodeId());
+    Stopwatch stopwatch = Stopwatch.createStarted();
     grpcListener.stopAccepting();
     node.drainNode()
         .thenCompose(_ -> grpcListener.drainOldWaits())
@@ -207,6 +209,7 @@ public final class ServerProcess implements Closeable {
             })
         .join();
 
+    grpcListener.close(config.membership().shutdownTimeout().minus(stopwatch.elapsed()));
     resources.close();
     LOG.info("Node {} has stopped", config.getNodeId());
   }

@@ -227,6 +227,11 @@ public final class CallContext {
     }
   }
 
+  /** Returns whether the response can have a started task, which no retry of the call gets. */
+  public boolean hasDiscardHandler() {
+    return discardHandler.get() != null;
+  }
+
   /** Reports that the client cannot receive the call's response with the status OK. */
   public void discardResponse() {
     Runnable handler = discardHandler.getAndSet(null);

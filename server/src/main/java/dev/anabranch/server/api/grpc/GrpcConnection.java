@@ -29,6 +29,7 @@ final class GrpcConnection extends Http2ServerConnection {
   private volatile OptionalLong lastProbeNanos = OptionalLong.empty();
 
   private volatile boolean hasReceivedCall;
+  private volatile boolean hasSentTask;
 
   GrpcConnection(
       Channel channel,
@@ -48,6 +49,16 @@ final class GrpcConnection extends Http2ServerConnection {
 
   boolean hasReceivedCall() {
     return hasReceivedCall;
+  }
+
+  boolean hasSentTask() {
+    return hasSentTask;
+  }
+
+  void recordTask() {
+    if (!hasSentTask) {
+      hasSentTask = true;
+    }
   }
 
   @Override

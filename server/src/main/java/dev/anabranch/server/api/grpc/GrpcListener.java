@@ -21,7 +21,9 @@ import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -139,7 +141,9 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
 
   /** Tells clients to use another connection for new calls. Calls in progress continue. */
   public void stopAccepting() {
-    health.enterTerminalState();
+    if (!isStopping) {
+      health.enterTerminalState();
+    }
     isStopping = true;
     if (serverChannel.isOpen()) {
       serverChannel.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT_MILLIS);
@@ -152,13 +156,23 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
     return openCalls.drainOldWaits();
   }
 
-  /** Waits briefly for calls in progress, then tells the clients of the rest to retry. */
   @Override
   public void close() {
+    close(Duration.ZERO);
+  }
+
+  /**
+   * Waits briefly for calls in progress, then tells the clients of the rest to retry. Workers have
+   * until {@code deliveryTimeout} from now to read the tasks that are in transit.
+   */
+  public void close(Duration deliveryTimeout) {
+    long deliveryDeadlineNanos = System.nanoTime() + deliveryTimeout.toNanos();
     stopAccepting();
     awaitClosedConnections();
     openCalls.failCalls();
     awaitClosedConnections();
+    awaitClosedConnections(
+        connections.stream().filter(GrpcConnection::hasSentTask).toList(), deliveryDeadlineNanos);
     connections.forEach(GrpcConnection::closeNow);
     awaitClosedConnections();
   }
@@ -173,7 +187,12 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
   }
 
   private void awaitClosedConnections() {
-    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(SHUTDOWN_TIMEOUT_MILLIS);
+    awaitClosedConnections(
+        connections, System.nanoTime() + MILLISECONDS.toNanos(SHUTDOWN_TIMEOUT_MILLIS));
+  }
+
+  private static void awaitClosedConnections(
+      Collection<GrpcConnection> connections, long deadlineNanos) {
     for (GrpcConnection connection : connections) {
       connection
           .getChannel()

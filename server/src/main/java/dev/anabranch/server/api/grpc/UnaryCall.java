@@ -172,6 +172,9 @@ final class UnaryCall extends GrpcStream {
       return;
     }
     responseReservation = reservation;
+    if (getContext().hasDiscardHandler()) {
+      connection.recordTask();
+    }
     appendMessage(response);
     sendSuccess();
   }

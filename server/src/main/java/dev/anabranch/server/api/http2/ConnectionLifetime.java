@@ -30,6 +30,20 @@ final class ConnectionLifetime {
   /** Outlasts a poll. */
   private static final long MAX_AGE_GRACE_SECONDS = 70;
 
+  private static final long DELIVERY_PAYLOAD = 1;
+
+  /** Outlasts the deadline of a poll, after which its client discards the response. */
+  private static final long DELIVERY_TIMEOUT_SECONDS = 70;
+
+  private enum State {
+    OPEN,
+    /** The client has been sent away, and the open streams continue. */
+    DRAINING,
+    /** The last response is written, and the client has yet to read it. */
+    DELIVERING,
+    CLOSED
+  }
+
   private final FrameOutput output;
   private final StreamTable streams;
   private final ConnectionProbe probe;
@@ -40,7 +54,7 @@ final class ConnectionLifetime {
   private long lastPingNanos;
   private long writeCountAtLastPing = -1;
   private int earlyPingCount;
-  private boolean isShuttingDown;
+  private State state = State.OPEN;
 
   ConnectionLifetime(
       FrameOutput output, StreamTable streams, ConnectionProbe probe, EventExecutor loop) {
@@ -76,28 +90,53 @@ final class ConnectionLifetime {
 
   /** The second GOAWAY follows a round trip, so that it refuses no stream that was in flight. */
   void shutDownGracefully(String reason) {
-    if (isShuttingDown) {
+    if (state != State.OPEN) {
       return;
     }
-    isShuttingDown = true;
+    state = State.DRAINING;
     output.writeGoAway(Integer.MAX_VALUE, Http2Error.NO_ERROR, reason);
     Futures.handleOutcome(
         probe.joinNextProbe(),
         (_, _) -> {
           output.writeGoAway(streams.getLastAcceptedStreamId(), Http2Error.NO_ERROR, reason);
-          streams.drainStreams();
+          streams.drainStreams(this::awaitDelivery);
         });
   }
 
+  void readPingAcknowledgement(long payload) {
+    if (state == State.DELIVERING && payload == DELIVERY_PAYLOAD) {
+      output.closeAfterFlush();
+    }
+  }
+
   void cancelTimers() {
-    isShuttingDown = true;
+    state = State.CLOSED;
     keepaliveTimer.cancel(false);
     ageTimer.cancel(false);
   }
 
   private void expireConnection() {
     shutDownGracefully("max_age");
-    ageTimer = loop.schedule(output::closeAfterFlush, MAX_AGE_GRACE_SECONDS, SECONDS);
+    ageTimer = loop.schedule(this::endGracePeriod, MAX_AGE_GRACE_SECONDS, SECONDS);
+  }
+
+  private void endGracePeriod() {
+    streams.abortIncompleteResponses();
+    awaitDelivery();
+  }
+
+  /**
+   * A closed socket answers the client's next frame with a TCP reset, which discards the bytes in
+   * transit (RFC 9112, 9.6). The acknowledgement of a ping proves that there are none, also behind
+   * a TCP proxy.
+   */
+  private void awaitDelivery() {
+    if (state == State.DRAINING) {
+      state = State.DELIVERING;
+      output.writePing(/* isAcknowledgement= */ false, DELIVERY_PAYLOAD);
+      ageTimer.cancel(false);
+      ageTimer = loop.schedule(output::closeAfterFlush, DELIVERY_TIMEOUT_SECONDS, SECONDS);
+    }
   }
 
   private void checkSilence() {

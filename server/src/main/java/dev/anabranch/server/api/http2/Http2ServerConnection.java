@@ -80,7 +80,7 @@ public abstract class Http2ServerConnection {
     return Futures.callOnLoop(channel.eventLoop(), probe::joinNextProbe);
   }
 
-  /** Sends the client away, and closes the connection after its open streams. */
+  /** Sends the client away, and closes the connection once it has read its responses. */
   public final void shutDownGracefully() {
     runOnLoop(() -> lifetime.shutDownGracefully("app_requested"));
   }
@@ -252,6 +252,7 @@ public abstract class Http2ServerConnection {
     @Override
     public void onPingAckRead(ChannelHandlerContext context, long payload) {
       probe.readAcknowledgement(payload);
+      lifetime.readPingAcknowledgement(payload);
     }
 
     @Override

@@ -38,7 +38,9 @@ final class StreamTable {
   private int initialSendWindow = DEFAULT_WINDOW_SIZE;
   private int lastStreamId;
   private int lastAcceptedStreamId;
-  private boolean isRefusingStreams;
+
+  /** Null while new streams are accepted. */
+  private @Nullable Runnable drainHandler;
 
   /** Frames that were in flight when this side reset their stream are no error. */
   private int maxResetStreamId;
@@ -60,10 +62,21 @@ final class StreamTable {
     return lastAcceptedStreamId;
   }
 
-  /** Refuses new streams, and closes the connection after the last open one. */
-  void drainStreams() {
-    isRefusingStreams = true;
-    closeIfDrained();
+  /** Refuses new streams, and runs {@code drainHandler} after the last open one. */
+  void drainStreams(Runnable drainHandler) {
+    this.drainHandler = drainHandler;
+    reportIfDrained();
+  }
+
+  /**
+   * Ends the streams whose last frame is not written. It sends no reset, which gRPC clients would
+   * not retry: they fail these calls when the connection closes.
+   */
+  void abortIncompleteResponses() {
+    maxResetStreamId = Math.max(maxResetStreamId, lastStreamId);
+    listStreams().stream()
+        .filter(stream -> stream.responseState != ResponseState.WRITTEN)
+        .forEach(this::abortStream);
   }
 
   void readHeaders(int streamId, RequestHeaders headers, boolean isLast) throws Http2Exception {
@@ -167,7 +180,7 @@ final class StreamTable {
   private void openStream(int streamId, RequestHeaders headers, boolean isLast)
       throws Http2Exception {
     lastStreamId = streamId;
-    if (isRefusingStreams || streamsById.size() >= MAX_STREAM_COUNT) {
+    if (drainHandler != null || streamsById.size() >= MAX_STREAM_COUNT) {
       resetStream(streamId, Http2Error.REFUSED_STREAM);
       return;
     }
@@ -229,12 +242,12 @@ final class StreamTable {
     synchronized (this) {
       streamsById.remove(stream.id);
     }
-    closeIfDrained();
+    reportIfDrained();
   }
 
-  private void closeIfDrained() {
-    if (isRefusingStreams && streamsById.isEmpty()) {
-      connection.runOnLoop(output::closeAfterFlush);
+  private void reportIfDrained() {
+    if (drainHandler != null && streamsById.isEmpty()) {
+      connection.runOnLoop(drainHandler);
     }
   }
 

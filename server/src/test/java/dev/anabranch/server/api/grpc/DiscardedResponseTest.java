@@ -9,6 +9,7 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -78,5 +79,24 @@ class DiscardedResponseTest {
     server.listener().close();
 
     assertThat(discard).isNotDone();
+  }
+
+  @Test
+  void stoppingListenerWaitsForAWorkerThatReadsItsTaskSlowly() throws Exception {
+    try (var worker = new FrameClient(server.listener().getPort())) {
+      String method = WorkflowServiceGrpc.getPollActivityTaskQueueMethod().getFullMethodName();
+      worker.writeCall(1, FrameClient.createHeaders(method), FrameClient.encodeMessage(REQUEST));
+      worker.readFrame(Http2FrameTypes.DATA);
+
+      var stop = CompletableFuture.runAsync(() -> server.listener().close(Duration.ofMinutes(1)));
+      // A listener gives other calls 4 s.
+      assertThat(stop).failsWithin(Duration.ofSeconds(5));
+      worker.writeIntegerFrame(Http2FrameTypes.WINDOW_UPDATE, 0, RESPONSE_BYTES);
+      worker.writeIntegerFrame(Http2FrameTypes.WINDOW_UPDATE, 1, RESPONSE_BYTES);
+
+      var trailers = worker.readUntil(FrameClient.Frame::endsStream).getLast().headers();
+      assertThat(trailers.get("grpc-status")).hasToString("0");
+      assertThat(discard).isNotDone();
+    }
   }
 }

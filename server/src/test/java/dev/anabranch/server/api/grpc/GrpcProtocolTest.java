@@ -276,6 +276,7 @@ final class GrpcProtocolTest {
     assertThat(client.readFrame(GO_AWAY).payload().getInt(0)).isEqualTo(1);
     heldResponse.complete(GetSystemInfoResponse.getDefaultInstance());
     assertThat(readStatus()).isEqualTo(Status.Code.OK);
+    client.writeFrame(PING, new Http2Flags().ack(true), 0, client.readFrame(PING).payload());
     assertThatIOException().isThrownBy(() -> client.readUntil(_ -> false));
   }
 

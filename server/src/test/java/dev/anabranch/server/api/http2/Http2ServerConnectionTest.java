@@ -37,6 +37,8 @@ final class Http2ServerConnectionTest {
   private final DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder();
   private final List<TestStream> streams = new ArrayList<>();
 
+  private Http2ServerConnection connection;
+
   private record Frame(byte type, int streamId, ByteBuf payload) {}
 
   private static final class TestStream extends ServerStream {
@@ -74,7 +76,7 @@ final class Http2ServerConnectionTest {
   @BeforeEach
   void openConnection() {
     channel.freezeTime();
-    Http2ServerConnection connection =
+    connection =
         new Http2ServerConnection(channel, /* maxHeaderBytes= */ 1 << 10) {
           @Override
           protected ServerStream createStream(RequestHeaders headers) {
@@ -123,6 +125,59 @@ final class Http2ServerConnectionTest {
       acknowledgePings(advanceTime(1));
     }
     assertThat(stream.closeOutcomes).containsExactly(false);
+  }
+
+  @Test
+  void drainedConnectionStaysOpenUntilItsClientHasReadTheLastResponse() throws Http2Exception {
+    TestStream stream = openStreamOnDrainingConnection();
+
+    stream.sendResponse(50_000);
+    List<Frame> frames = readFrames();
+    for (int second = 0; second < 30; second++) {
+      writeFrame(WINDOW_UPDATE, NO_FLAGS, 0, Unpooled.copyInt(1_000));
+      assertThat(advanceTime(1)).isEmpty();
+      assertThat(channel.isOpen()).isTrue();
+    }
+
+    assertThat(frames.getLast().type()).isEqualTo(PING);
+    acknowledgePings(frames);
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(stream.closeOutcomes).containsExactly(true);
+  }
+
+  @Test
+  void drainedConnectionClosesIfItsClientNeverAcknowledges() throws Http2Exception {
+    openStreamOnDrainingConnection().sendResponse(10);
+    assertThat(readFrames()).isNotEmpty();
+
+    for (int second = 0; second < 70; second++) {
+      writeFrame(WINDOW_UPDATE, NO_FLAGS, 0, Unpooled.copyInt(1));
+      advanceTime(1);
+    }
+
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void endOfTheGracePeriodDoesNotTruncateAResponseInTransit() throws Http2Exception {
+    TestStream unanswered = openStream(1);
+    TestStream answered = openStream(3);
+    List<Frame> frames = List.of();
+    while (frames.stream().noneMatch(frame -> frame.type() == GO_AWAY)) {
+      frames = advanceTime(1);
+      acknowledgePings(frames);
+    }
+    for (int second = 0; second < 69; second++) {
+      acknowledgePings(advanceTime(1));
+    }
+
+    answered.sendResponse(50_000);
+    frames = advanceTime(2);
+
+    assertThat(unanswered.closeOutcomes).containsExactly(false);
+    assertThat(channel.isOpen()).isTrue();
+    acknowledgePings(frames);
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test
@@ -224,6 +279,15 @@ final class Http2ServerConnectionTest {
   private TestStream openStream(int streamId) throws Http2Exception {
     writeHeaders(streamId, createHeaders());
     return streams.getLast();
+  }
+
+  private TestStream openStreamOnDrainingConnection() throws Http2Exception {
+    TestStream stream = openStream(1);
+    writeFrame(DATA, new Http2Flags().endOfStream(true), 1, Unpooled.buffer());
+    connection.shutDownGracefully();
+    acknowledgePings(readFrames());
+    assertThat(readFrames()).extracting(Frame::type).containsExactly(GO_AWAY);
+    return stream;
   }
 
   private static Http2Headers createHeaders() {
