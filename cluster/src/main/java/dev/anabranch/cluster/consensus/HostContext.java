@@ -17,6 +17,7 @@ record HostContext(
     StoreFlusher storeFlusher,
     TransferPacer transferPacer,
     CommitLatencyMonitor commitLatency,
+    CommitTimers commitTimers,
     DiskWitness witness,
     FoundingFilter foundingFilter,
     ConsensusOptions options) {}

@@ -88,6 +88,7 @@ public final class LocalReplicaHost implements ReplicaHost {
             new StoreFlusher(runtime, store),
             new TransferPacer(runtime.getClock(), options.transferBytesPerSecond()),
             new CommitLatencyMonitor(runtime.getClock()),
+            CommitTimers.registerTimers(runtime.getMeterRegistry()),
             new DiskWitness(
                 runtime,
                 transport,

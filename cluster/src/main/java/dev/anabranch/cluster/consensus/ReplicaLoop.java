@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -213,9 +214,15 @@ final class ReplicaLoop {
     }
     outbox.sendMessages();
     if (!unsyncedReplicas.isEmpty()) {
-      host.writeAheadLog()
-          .sync(() -> submitInput(() -> unsyncedReplicas.forEach(Replica::requestCycle)));
+      long startNanos = host.runtime().getClock().getMonotonicNanos();
+      host.writeAheadLog().sync(() -> submitInput(() -> handleSync(unsyncedReplicas, startNanos)));
     }
+  }
+
+  private void handleSync(List<Replica> syncedReplicas, long startNanos) {
+    long durationNanos = host.runtime().getClock().getMonotonicNanos() - startNanos;
+    host.commitTimers().sync().record(durationNanos, TimeUnit.NANOSECONDS);
+    syncedReplicas.forEach(Replica::requestCycle);
   }
 
   private void applyCommittedEntries(List<Replica> cycleReplicas) {

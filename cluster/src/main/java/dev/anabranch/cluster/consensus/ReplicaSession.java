@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -204,7 +205,10 @@ final class ReplicaSession implements LeaderSession {
       long startNanos = proposals.remove().startNanos();
       // The commits of the global group cross sites.
       if (getGroupId().kind() == GroupKind.PARTITION) {
-        replica.getHost().commitLatency().recordCommit(startNanos);
+        HostContext host = replica.getHost();
+        host.commitLatency().recordCommit(startNanos);
+        long durationNanos = host.runtime().getClock().getMonotonicNanos() - startNanos;
+        host.commitTimers().quorum().record(durationNanos, TimeUnit.NANOSECONDS);
       }
     }
     while (!waiters.isEmpty()

@@ -22,6 +22,7 @@ import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.history.SerializedTransition;
 import dev.anabranch.server.partition.metrics.SlowStepLog.Stage;
+import dev.anabranch.server.partition.metrics.StepPhase;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.ArrayList;
@@ -215,12 +216,14 @@ public final class TransitionPipeline {
       commit = session.confirmLeadership();
     }
     WorkflowSnapshot snapshot = entry.createSnapshot();
+    update.endPhase(StepPhase.DECISION);
     Futures.handleOutcome(commit, (_, failure) -> releaseCommit(update, snapshot, failure));
     return update.getCommit().thenApply(_ -> result);
   }
 
   private void releaseCommit(
       WorkflowTransaction update, WorkflowSnapshot snapshot, @Nullable Throwable failure) {
+    update.endPhase(StepPhase.COMMIT);
     if (failure != null) {
       update.getCommit().completeExceptionally(failure);
       return;

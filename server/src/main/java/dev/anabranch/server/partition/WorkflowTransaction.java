@@ -14,6 +14,8 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.server.partition.entry.InputLookup;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
+import dev.anabranch.server.partition.metrics.CallTimer;
+import dev.anabranch.server.partition.metrics.StepPhase;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +31,7 @@ public final class WorkflowTransaction {
   private final CompletableFuture<WorkflowSnapshot> commit = new CompletableFuture<>();
   private final ConfirmationWait confirmationWait = new ConfirmationWait();
   private List<RunState> deletedRuns = List.of();
+  private @Nullable CallTimer callTimer;
 
   WorkflowTransaction(
       WorkflowEntry entry, Decision decision, InputLookup inputs, ReplicationServices replication) {
@@ -44,6 +47,17 @@ public final class WorkflowTransaction {
 
   public Decision getDecision() {
     return decision;
+  }
+
+  /** Makes the pipeline report the ends of the decision and of its commit to {@code timer}. */
+  public void setCallTimer(CallTimer timer) {
+    callTimer = timer;
+  }
+
+  void endPhase(StepPhase phase) {
+    if (callTimer != null) {
+      callTimer.endPhase(phase);
+    }
   }
 
   /** Returns the time from the previous transition to this decision. */

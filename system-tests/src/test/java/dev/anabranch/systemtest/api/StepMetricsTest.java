@@ -1,6 +1,7 @@
 package dev.anabranch.systemtest.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.server.partition.metrics.TaskQueueMetrics;
@@ -9,6 +10,7 @@ import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.Step;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -83,6 +85,8 @@ class StepMetricsTest {
                 .mapToDouble(timer -> timer.totalTime(TimeUnit.SECONDS))
                 .sum())
         .isBetween(14.0, 15.0);
+    assertThat(searchTimers("anabranch.step.phase", "matching"))
+        .anyMatch(timer -> timer.max(TimeUnit.SECONDS) >= 7);
     assertThat(lines)
         .singleElement()
         .asString()
@@ -110,6 +114,44 @@ class StepMetricsTest {
                 .mapToLong(Timer::count)
                 .sum())
         .isEqualTo(2);
+  }
+
+  @Test
+  void slowPeersAreAttributedToTheQuorum() {
+    east.startWorker();
+    scenario.getNetwork().delayFrames(_ -> true, Duration.ofMillis(20));
+    east.getClient().startWorkflow("shipment", Step.runActivity());
+    east.getClient().awaitResult("shipment");
+
+    assertThat(getMeanMillis("anabranch.step.phase", "commit")).isBetween(40.0, 120.0);
+    assertThat(getMeanMillis("anabranch.commit.phase", "sync")).isBetween(0.1, 10.0);
+    assertThat(getMeanMillis("anabranch.step.phase", "load")).isLessThan(5);
+    assertThat(searchTimers("anabranch.commit.phase", "quorum"))
+        .anyMatch(timer -> timer.max(TimeUnit.MILLISECONDS) >= 40);
+    assertThat(getBreakdownSeconds("commit", "0.032")).isZero();
+    assertThat(getBreakdownSeconds("commit", "0.064") + getBreakdownSeconds("commit", "0.128"))
+        .isCloseTo(getTotalMillis("commit") / 1e3, within(1e-6));
+  }
+
+  @Test
+  void phasesSumToTheirCalls() {
+    east.startWorker();
+    for (int index = 0; index < 10; index++) {
+      east.getClient().startWorkflow("shipment-" + index, Step.runActivity());
+      east.getClient().awaitResult("shipment-" + index);
+    }
+
+    assertThat(getTotalMillis("forwarding")).isPositive();
+    assertThat(getTotalMillis("frontend", "forwarding", "leader"))
+        .isCloseTo(getTotalMillis("call"), within(1e-3));
+    assertThat(getTotalMillis("loop_queue", "load", "decision", "commit", "history_read"))
+        .isCloseTo(getTotalMillis("leader"), within(1e-3));
+    assertThat(searchTimers("anabranch.step.phase", "call"))
+        .extracting(timer -> timer.getId().getTag("method"))
+        .containsOnly(
+            "RespondWorkflowTaskCompleted",
+            "RespondActivityTaskCompleted",
+            "GetWorkflowExecutionHistory");
   }
 
   @Test
@@ -146,6 +188,31 @@ class StepMetricsTest {
         .flatMap(search -> search.gauges().stream())
         .mapToDouble(Gauge::value)
         .sum();
+  }
+
+  private double getMeanMillis(String name, String phase) {
+    return searchTimers(name, phase).mapToDouble(t -> t.totalTime(TimeUnit.MILLISECONDS)).sum()
+        / searchTimers(name, phase).mapToLong(Timer::count).sum();
+  }
+
+  /** Omits the phases of polls, which belong to no timed call. */
+  private double getTotalMillis(String... phases) {
+    return Stream.of(phases)
+        .flatMap(phase -> searchTimers("anabranch.step.phase", phase))
+        .filter(timer -> !"PollWorkflowTaskQueue".equals(timer.getId().getTag("method")))
+        .mapToDouble(timer -> timer.totalTime(TimeUnit.MILLISECONDS))
+        .sum();
+  }
+
+  private double getBreakdownSeconds(String phase, String bucket) {
+    return searchMeters("anabranch.step.breakdown.seconds", "phase", phase, "bucket", bucket)
+        .flatMap(search -> search.counters().stream())
+        .mapToDouble(Counter::count)
+        .sum();
+  }
+
+  private Stream<Timer> searchTimers(String name, String phase) {
+    return searchMeters(name, "phase", phase).flatMap(search -> search.timers().stream());
   }
 
   private Stream<Search> searchMeters(String name, String... tags) {

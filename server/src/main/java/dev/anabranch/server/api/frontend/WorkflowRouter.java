@@ -31,8 +31,6 @@ import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.leader.workflow.WorkflowMethods;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.metrics.SlowStepLog;
-import dev.anabranch.server.partition.metrics.SlowStepLog.Stage;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
@@ -92,7 +90,7 @@ public final class WorkflowRouter {
   private final SiteSelector siteSelector;
   private final Matcher matcher;
   private final AdmissionController admission;
-  private final SlowStepLog slowCalls;
+  private final CallDurations durations;
   private final RefusalCheckpoints checkpoints;
 
   public WorkflowRouter(
@@ -110,7 +108,7 @@ public final class WorkflowRouter {
     this.siteSelector = new SiteSelector(topology.getLocalNode().site(), directory, authority);
     this.matcher = matcher;
     this.checkpoints = new RefusalCheckpoints(runtime.getClock());
-    this.slowCalls = new SlowStepLog(runtime.getClock(), Stage.LEADER_CALL);
+    this.durations = new CallDurations(runtime);
     this.admission =
         new AdmissionController(
             runtime.getClock(),
@@ -421,9 +419,8 @@ public final class WorkflowRouter {
         return;
       }
       admission.recordLatency(method, latencyNanos - reply.getConfirmationWaitNanos());
-      if (!method.isLongPoll()) {
-        slowCalls.recordDuration(key, runtime.getClock().getMonotonicNanos() - startNanos);
-      }
+      long callNanos = runtime.getClock().getMonotonicNanos() - startNanos;
+      durations.recordReply(method, key, reply, callNanos, latencyNanos);
       deliverTasks(claims, reply);
       result.complete(reply);
     }

@@ -26,6 +26,8 @@ import dev.anabranch.server.leader.request.WorkflowRequest;
 import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.partition.metrics.CallTimer;
+import dev.anabranch.server.partition.metrics.StepPhase;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.common.v1.ActivityType;
 import java.time.Duration;
@@ -44,6 +46,7 @@ public final class LeaderCall {
   private final WorkflowKey key;
   private final WorkflowRequest request;
   private final IntakeCheck intakeCheck;
+  private final CallTimer timer;
   private final List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
   private final OptionalLong initialVersion;
   private @Nullable ConfirmationWait confirmationWait;
@@ -57,7 +60,9 @@ public final class LeaderCall {
       WorkflowMethod<?, ?> method,
       WorkflowCall call,
       RequestPolicy policy,
-      NodeClock clock) {
+      NodeClock clock,
+      CallTimer timer) {
+    this.timer = timer;
     this.intakeCheck = new IntakeCheck(leader, method, call, clock);
     this.leader = leader;
     this.call = call;
@@ -119,6 +124,8 @@ public final class LeaderCall {
     return request.updateWorkflow(
         inputIds,
         update -> {
+          timer.endPhase(StepPhase.LOAD);
+          update.setCallTimer(timer);
           confirmationWait = update.getConfirmationWait();
           R result =
               writeAttempt == null

@@ -457,12 +457,16 @@ final class TaskStarter {
         .thenCompose(
             snapshot ->
                 partition
-                    .getHistoryReader()
-                    .readTaskHistory(
-                        snapshot,
-                        task.firstEventId(),
-                        task.lastStoredEventId(),
-                        task.transientEvents()))
+                    .getStepMetrics()
+                    .timeTaskHistoryRead(
+                        () ->
+                            partition
+                                .getHistoryReader()
+                                .readTaskHistory(
+                                    snapshot,
+                                    task.firstEventId(),
+                                    task.lastStoredEventId(),
+                                    task.transientEvents())))
         .thenApply(page -> Optional.of(new WorkflowTaskResponse(response, page)));
   }
 }

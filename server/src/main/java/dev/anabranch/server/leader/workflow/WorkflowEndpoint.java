@@ -19,7 +19,14 @@ import dev.anabranch.server.leader.orphan.AncestorClient;
 import dev.anabranch.server.leader.request.RequestDurability;
 import dev.anabranch.server.leader.request.RequestPolicy;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.metrics.CallTimer;
+import dev.anabranch.server.partition.metrics.PhaseMetrics;
+import dev.anabranch.server.partition.metrics.StepPhase;
 import dev.anabranch.server.partition.store.WorkflowKey;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +45,7 @@ public final class WorkflowEndpoint {
   private final AtomicLong largeLongPollBytes = new AtomicLong();
   private final LeaderEndpoint<WorkflowLeader> endpoint;
   private final NodeClock clock;
+  private final PhaseMetrics phases;
   private final BranchVerifier branchVerifier;
   private final StoredRequests storedRequests;
 
@@ -51,6 +59,7 @@ public final class WorkflowEndpoint {
     branchVerifier = new BranchVerifier(groupRouter, directory);
     storedRequests = new StoredRequests(topology.getLocalNode().site(), directory);
     clock = runtime.getClock();
+    phases = new PhaseMetrics(runtime.getMeterRegistry());
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
     var ancestors = new AncestorClient(topology, groupRouter, directory);
     AtomicInteger waitingPartitionCount = new AtomicInteger();
@@ -90,12 +99,15 @@ public final class WorkflowEndpoint {
         method.peerMethod(),
         envelope -> {
           Message localRequest = LocalRequests.findRequest(envelope.getRequest());
-          return leader ->
-              admitCall(
-                  leader,
-                  method,
-                  envelope,
-                  () -> serveCall(leader, method, envelope, localRequest, handler));
+          CallTimer timer = new CallTimer(clock);
+          return leader -> {
+            timer.endPhase(StepPhase.LOOP_QUEUE);
+            return admitCall(
+                leader,
+                method,
+                envelope,
+                () -> serveCall(leader, method, envelope, localRequest, handler, timer));
+          };
         });
   }
 
@@ -135,7 +147,9 @@ public final class WorkflowEndpoint {
       WorkflowMethod<Q, R> method,
       WorkflowCall envelope,
       @Nullable Message localRequest,
-      BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
+      BiFunction<LeaderCall, Q, CompletableFuture<R>> handler,
+      CallTimer timer) {
+    timer.endPhase(StepPhase.LOAD);
     Q request = method.parseRequest(envelope, localRequest);
     RequestPolicy policy = method.policySelector().apply(request);
     boolean canTargetBeStranded = policy.canTargetBeStranded();
@@ -144,7 +158,7 @@ public final class WorkflowEndpoint {
       // A job records the reply, and never repeats the call.
       policy = policy.withDurability(RequestDurability.CONFIRMED);
     }
-    LeaderCall call = new LeaderCall(leader, method, envelope, policy, clock);
+    LeaderCall call = new LeaderCall(leader, method, envelope, policy, clock, timer);
     Supplier<CompletableFuture<R>> operation =
         () ->
             envelope.getRequiresWritable()
@@ -178,6 +192,23 @@ public final class WorkflowEndpoint {
       leader.awaitedTasks().addWait(call.getKey(), response);
     }
     CompletableFuture<WorkflowReply> reply = response.thenCompose(call::buildReply);
+    if (isStepRequest(request)) {
+      reply = reply.thenApply(built -> recordPhases(method, timer, built));
+    }
     return isWrite ? reply.exceptionallyCompose(call::handleFailure) : reply;
+  }
+
+  private static boolean isStepRequest(Message request) {
+    return request instanceof SignalWorkflowExecutionRequest
+        || request instanceof RespondWorkflowTaskCompletedRequest
+        || request instanceof RespondActivityTaskCompletedRequest
+        || (request instanceof GetWorkflowExecutionHistoryRequest read && !read.getWaitNewEvent());
+  }
+
+  private WorkflowReply recordPhases(
+      WorkflowMethod<?, ?> method, CallTimer timer, WorkflowReply reply) {
+    timer.endPhase(StepPhase.HISTORY_READ);
+    phases.recordLeaderCall(method.getBareName(), timer);
+    return reply.toBuilder().setLeaderNanos(timer.getTotalNanos()).build();
   }
 }

@@ -118,6 +118,11 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
         policySelector);
   }
 
+  /** Returns the name without the prefix of its service. */
+  public String getBareName() {
+    return peerMethod.name().substring(peerMethod.name().indexOf('.') + 1);
+  }
+
   public boolean isRepeatOnly() {
     return peerMethod.name().endsWith(REPEAT_SUFFIX);
   }

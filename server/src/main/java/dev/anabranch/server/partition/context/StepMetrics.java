@@ -7,8 +7,10 @@ import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.metrics.NamespaceCounter;
+import dev.anabranch.server.partition.metrics.PhaseMetrics;
 import dev.anabranch.server.partition.metrics.SlowStepLog;
 import dev.anabranch.server.partition.metrics.SlowStepLog.Stage;
+import dev.anabranch.server.partition.metrics.StepPhase;
 import dev.anabranch.server.partition.metrics.TaskQueueMetrics;
 import dev.anabranch.server.partition.metrics.WorkflowOutcomes;
 import dev.anabranch.server.partition.store.WorkflowKey;
@@ -16,11 +18,17 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.temporal.api.enums.v1.TaskQueueType;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Records the waits, stages and outcomes in the partitions that a node leads. Thread-safe. */
 public final class StepMetrics {
+  private static final String WORKFLOW_POLL = "PollWorkflowTaskQueue";
+  private static final String ACTIVITY_POLL = "PollActivityTaskQueue";
+
   private final NodeClock clock;
+  private final PhaseMetrics phases;
   private final NamespaceDirectory directory;
   private final TaskQueueMetrics taskQueues;
   private final WorkflowOutcomes outcomes;
@@ -30,6 +38,7 @@ public final class StepMetrics {
   StepMetrics(MeterRegistry registry, NodeClock clock, NamespaceDirectory directory) {
     this.clock = clock;
     this.directory = directory;
+    this.phases = new PhaseMetrics(registry);
     this.taskQueues = new TaskQueueMetrics(registry, this::getNameOrId);
     this.outcomes = new WorkflowOutcomes(registry, this::getNameOrId);
     this.unknownWorkflowCalls =
@@ -58,6 +67,17 @@ public final class StepMetrics {
         .scheduleToStart()
         .record(waitNanos, TimeUnit.NANOSECONDS);
     getLog(Stage.SCHEDULE_TO_START).recordDuration(workflow, waitNanos);
+    phases.recordPhase(isActivity ? ACTIVITY_POLL : WORKFLOW_POLL, StepPhase.MATCHING, waitNanos);
+  }
+
+  /** Runs {@code read}, which reads the history of a started workflow task, and times it. */
+  public <T> CompletableFuture<T> timeTaskHistoryRead(Supplier<CompletableFuture<T>> read) {
+    long startNanos = clock.getMonotonicNanos();
+    return read.get()
+        .whenComplete(
+            (_, _) ->
+                phases.recordPhase(
+                    WORKFLOW_POLL, StepPhase.HISTORY_READ, clock.getMonotonicNanos() - startNanos));
   }
 
   /** Reports that {@code stage} of a step, which began at {@code startNanos}, ends now. */
