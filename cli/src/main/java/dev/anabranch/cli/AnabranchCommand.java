@@ -16,6 +16,7 @@ import dev.anabranch.cli.tool.BenchCommand;
 import dev.anabranch.cli.tool.CheckCommand;
 import dev.anabranch.cli.tool.ClusterCommand;
 import dev.anabranch.cli.tool.DemoCommand;
+import dev.anabranch.cli.tool.ScaleLoadCommand;
 import dev.anabranch.cli.tool.TimeOperationsCommand;
 import dev.anabranch.cli.tool.TimeQueriesCommand;
 import java.nio.file.Path;
@@ -81,6 +82,7 @@ public final class AnabranchCommand {
             TaskQueueCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
+            ScaleLoadCommand.class,
             TimeOperationsCommand.class,
             TimeQueriesCommand.class,
             CheckCommand.class,

@@ -29,7 +29,7 @@ final class LoadSource implements AutoCloseable {
     for (int index = 0; index < concurrency; index++) {
       operations.execute(
           () -> {
-            while (!stopped && !client.hasFailures()) {
+            while (!stopped && !client.mustStop()) {
               client.runRecordingFailure(workload::runClosedLoopOperation);
             }
           });

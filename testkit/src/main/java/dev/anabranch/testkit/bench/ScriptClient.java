@@ -43,6 +43,7 @@ final class ScriptClient {
   private final AtomicLong checkedWorkflowCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+  private volatile boolean stopsAtFailure = true;
 
   /** The name of {@code taskQueue} is also the prefix of the workflow IDs. */
   ScriptClient(List<SiteClient> clients, StepLedger ledger, String taskQueue) {
@@ -176,6 +177,23 @@ final class ScriptClient {
 
   boolean hasFailures() {
     return failureCount.get() > 0;
+  }
+
+  long getFailureCount() {
+    return failureCount.get();
+  }
+
+  long getCheckedWorkflowCount() {
+    return checkedWorkflowCount.get();
+  }
+
+  /** Keeps {@link #mustStop} false. Failures are still recorded. */
+  void continueAfterFailures() {
+    stopsAtFailure = false;
+  }
+
+  boolean mustStop() {
+    return stopsAtFailure && hasFailures();
   }
 
   /** Returns the call latencies since the previous call of this method. */

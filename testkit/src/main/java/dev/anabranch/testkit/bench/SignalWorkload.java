@@ -127,7 +127,7 @@ final class SignalWorkload implements Workload {
             ? Zipf.sampleIndex(random, shape.busyCount())
             : random.nextInt(targets.length());
     for (int attempt = 1;
-        !client.hasFailures() && !trySignal(rank, intendedMicros, awaitsStep);
+        !client.mustStop() && !trySignal(rank, intendedMicros, awaitsStep);
         attempt++) {
       rank = random.nextInt(targets.length());
       if (attempt % ATTEMPTS_BEFORE_BACKOFF == 0) {

@@ -76,7 +76,7 @@ final class SiteSwitch implements AutoCloseable {
   }
 
   /** Reports a workflow whose start is stranded as a refusal, so that it is signalled later. */
-  private static final class SignalCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
+  static final class SignalCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
     SignalCall(ClientCall<Q, R> call) {
       super(call);
     }

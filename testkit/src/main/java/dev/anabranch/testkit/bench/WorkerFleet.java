@@ -35,7 +35,7 @@ final class WorkerFleet implements BenchWorker {
       int workerCount,
       SiteClient client,
       StepLedger ledger,
-      CacheMissCounter missCounter,
+      ClientInterceptor callObserver,
       Settings settings) {
     Metadata headers = new Metadata();
     headers.put(Metadata.Key.of("client-name", Metadata.ASCII_STRING_MARSHALLER), "temporal-java");
@@ -50,7 +50,7 @@ final class WorkerFleet implements BenchWorker {
               .intercept(
                   MetadataUtils.newAttachHeadersInterceptor(headers),
                   new SdkCallOptions(),
-                  missCounter)
+                  callObserver)
               .build();
       channels.add(channel);
       var service = WorkflowServiceGrpc.newBlockingStub(channel);
