@@ -30,6 +30,8 @@ public final class RandomSimulation {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration SIGNAL_INTERVAL = Duration.ofMillis(500);
 
+  private static final Duration BACKLOG_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration RETRY_PERIOD = Duration.ofMinutes(2);
 
   /** A retry is recognized only within the tombstone retention, less the clock differences. */
@@ -127,6 +129,7 @@ public final class RandomSimulation {
       faults.disableLargeClockShifts();
     }
     faults.start();
+    checkBacklogPeriodically(scenario, 0);
     scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45) + (reclaimsTombstones ? 30 : 0)));
 
     faults.stop();
@@ -175,6 +178,16 @@ public final class RandomSimulation {
       scenario.createNamespace("second", options.sites().getLast(), options.settings());
     }
     return scenario;
+  }
+
+  /** The final state has no waiting task, so one node after another is checked during the run. */
+  private void checkBacklogPeriodically(Scenario scenario, int checkCount) {
+    SimulatedNode node = scenario.getNodes().get(checkCount % scenario.getNodes().size());
+    if (node.isReady()) {
+      scenario.checkBacklog(node);
+    }
+    scheduler.schedule(
+        BACKLOG_CHECK_INTERVAL, () -> checkBacklogPeriodically(scenario, checkCount + 1));
   }
 
   private void awaitProgress(Scenario scenario) {

@@ -18,6 +18,7 @@ final class ScriptGenerator {
 
   private enum StepKind {
     ACTIVITY,
+    OVERLAPPING_ACTIVITIES,
     SLEEP,
     AWAIT_SIGNAL,
     CONTINUE_AS_NEW,
@@ -58,6 +59,10 @@ final class ScriptGenerator {
               Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 3000 : 600)),
               random.nextInt(6) == 0 ? random.nextInt(1, 3) : 0,
               random.nextInt(6) == 0);
+      case OVERLAPPING_ACTIVITIES ->
+          new Step.RunOverlappingActivities(
+              Duration.ofMillis(random.nextInt(600)),
+              WeightedChoice.drawUniformly(random, List.of("", "first", "second")));
       case SLEEP -> new Step.Sleep(Duration.ofMillis(random.nextInt(1, 3000)));
       case AWAIT_SIGNAL -> new Step.AwaitSignal(AWAITED_SIGNAL_NAME);
       case CONTINUE_AS_NEW -> new Step.ContinueAsNew();

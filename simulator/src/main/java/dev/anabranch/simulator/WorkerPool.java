@@ -4,6 +4,7 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.SimulatedWorker;
 import dev.anabranch.simulator.worker.WorkerOptions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -49,7 +50,10 @@ final class WorkerPool {
   }
 
   void endTaskFailures() {
-    members.forEach(member -> member.worker().setTaskFailureProbability(0));
+    for (Member member : members) {
+      member.worker().setTaskFailureProbability(0);
+      member.worker().setActivityPollDelay(Duration.ZERO);
+    }
   }
 
   private void startMissingWorkers() {
@@ -82,6 +86,9 @@ final class WorkerPool {
       worker.setEvictionProbability(random.nextDouble(0.7));
       worker.setHistorySites(
           () -> WeightedChoice.drawUniformly(random, scenario.getSites()).getBalancer());
+    }
+    if (random.nextInt(4) == 0) {
+      worker.setActivityPollDelay(Duration.ofMillis(random.nextInt(1500)));
     }
     members.add(new Member(worker, namespace));
   }

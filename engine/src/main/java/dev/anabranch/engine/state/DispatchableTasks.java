@@ -69,39 +69,6 @@ public final class DispatchableTasks {
     return tasks;
   }
 
-  /**
-   * Returns the tasks of {@code state} at the version of its tip, of which those that {@code other}
-   * has too can be omitted. A change of one of many activities thus creates few tasks.
-   */
-  @SuppressWarnings("ReferenceEquality") // A fold keeps the instances that it does not change.
-  public static List<DispatchableTask> getChangedTasks(WorkflowState state, WorkflowState other) {
-    RunState run = state.getRun();
-    RunState otherRun = other.getRun();
-    long version = state.getTipId().getFailoverVersion();
-    if (run.getActivitiesCount() <= 1
-        || PauseHandler.forbidsDispatch(other)
-        || !VersionRouter.getDirective(run).equals(VersionRouter.getDirective(otherRun))
-        || !run.getStart().getPriority().equals(otherRun.getStart().getPriority())) {
-      return getTasks(state, version);
-    }
-    List<PendingActivity> changed = new ArrayList<>();
-    List<PendingActivity> others = otherRun.getActivitiesList();
-    int otherIndex = 0;
-    for (PendingActivity activity : run.getActivitiesList()) {
-      while (otherIndex < others.size()
-          && others.get(otherIndex) != activity
-          && others.get(otherIndex).getScheduledEventId() < activity.getScheduledEventId()) {
-        otherIndex++;
-      }
-      if (otherIndex < others.size() && others.get(otherIndex) == activity) {
-        otherIndex++;
-      } else {
-        changed.add(activity);
-      }
-    }
-    return getTasks(state, version, changed);
-  }
-
   /** Returns the run's sticky queue if it is valid under {@code failoverVersion}, or "". */
   public static String getStickyQueue(WorkflowState state, long failoverVersion) {
     return state.getTipId().getFailoverVersion() == failoverVersion

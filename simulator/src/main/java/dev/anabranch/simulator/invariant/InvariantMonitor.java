@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.simulator.client.CallRecord;
@@ -36,6 +37,7 @@ public final class InvariantMonitor implements WorkerListener {
   private final ElectionSafetyInvariant electionInvariant = new ElectionSafetyInvariant();
   private final ReplicaAgreementInvariant agreementInvariant = new ReplicaAgreementInvariant();
   private final MultiSiteInvariant multiSiteInvariant;
+  private final BacklogInvariant backlogInvariant;
   private final List<String> sites;
   private final Set<String> intactSites;
   private final RelayLog relays = new RelayLog();
@@ -51,6 +53,8 @@ public final class InvariantMonitor implements WorkerListener {
     this.ledger = new TransitionLedger(scheduler);
     this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger, relays);
     this.multiSiteInvariant = new MultiSiteInvariant(ledger, sites);
+    StateFoldInvariant foldInvariant = new StateFoldInvariant(ledger);
+    this.backlogInvariant = new BacklogInvariant(foldInvariant);
     this.invariants =
         Lists.newArrayList(
             new SavedStepInvariant(ledger),
@@ -73,8 +77,9 @@ public final class InvariantMonitor implements WorkerListener {
             new OrphanDispatchInvariant(),
             new VisibilityInvariant(),
             new WellFormedHistoryInvariant(),
-            new StateFoldInvariant(ledger),
+            foldInvariant,
             new PageAllocationInvariant(),
+            backlogInvariant,
             new ExpectedErrorInvariant(),
             new ConvergenceInvariant(),
             agreementInvariant,
@@ -193,6 +198,10 @@ public final class InvariantMonitor implements WorkerListener {
       leaderRestoration.run();
       logRestoration.run();
     };
+  }
+
+  public void checkBacklog(NodeId node, KeyValueReader store) {
+    runCheck(backlogInvariant, () -> backlogInvariant.checkRows(node, store));
   }
 
   public void observeStatus(NodeId node, ReplicaStatus status) {

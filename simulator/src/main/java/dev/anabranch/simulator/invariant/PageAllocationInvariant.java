@@ -2,9 +2,7 @@ package dev.anabranch.simulator.invariant;
 
 import static com.google.common.base.Verify.verify;
 
-import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.partition.HistoryBlock;
@@ -16,7 +14,6 @@ import dev.anabranch.simulator.ledger.StoredReplicas;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -32,20 +29,14 @@ final class PageAllocationInvariant implements Invariant {
       site.stores()
           .forEach(
               (node, store) ->
-                  StoredReplicas.readAppliedStates(store).entrySet().stream()
-                      .filter(replica -> !replica.getValue().hasTransfer())
-                      .map(
-                          replica ->
-                              PartitionRows.getPartitionIndex(
-                                  Shorts.toByteArray(replica.getKey().shortValue())))
-                      .filter(partitionIndex -> partitionIndex >= 0)
+                  StoredReplicas.listCompletePartitions(store)
                       .forEach(partitionIndex -> checkReplica(node, store, partitionIndex)));
     }
   }
 
   private static void checkReplica(NodeId node, KeyValueReader store, int partitionIndex) {
     Map<Integer, String> blockOwners = new TreeMap<>();
-    scanTable(
+    PartitionRows.scanTable(
         store,
         partitionIndex,
         PartitionTable.HISTORY_BLOCK,
@@ -67,7 +58,7 @@ final class PageAllocationInvariant implements Invariant {
                       addOwner(node, blockOwners, block.getFirstPageIndex() + offset, namespaceId));
         });
     Map<Integer, String> bitmapOwners = new TreeMap<>();
-    scanTable(
+    PartitionRows.scanTable(
         store,
         partitionIndex,
         PartitionTable.PAGE_BITMAP,
@@ -91,19 +82,5 @@ final class PageAllocationInvariant implements Invariant {
   private static void addOwner(
       NodeId node, Map<Integer, String> owners, int pageIndex, String namespaceId) {
     verify(owners.put(pageIndex, namespaceId) == null, "%s uses page %s twice", node, pageIndex);
-  }
-
-  private static void scanTable(
-      KeyValueReader store,
-      int partitionIndex,
-      PartitionTable table,
-      BiConsumer<KeyParser, byte[]> visitor) {
-    store.scan(
-        PartitionRows.buildStoreKey(partitionIndex, table.startKey().build()),
-        PartitionRows.buildStoreKey(partitionIndex, table.startKey().buildPrefixEnd()),
-        (key, value) -> {
-          visitor.accept(PartitionRows.parseKey(key), value);
-          return true;
-        });
   }
 }

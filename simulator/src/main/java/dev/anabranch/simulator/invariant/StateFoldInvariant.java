@@ -35,6 +35,10 @@ final class StateFoldInvariant implements Invariant {
     this.ledger = ledger;
   }
 
+  WorkflowState getState(String workflowId, TransitionId tipId) {
+    return requireNonNull(foldedStates.get(ledger.getTree(workflowId).findTransition(tipId)));
+  }
+
   @Override
   public void observeTransition(StoredTransition transition) {
     // A record of an unknown kind has no fold, nor do its descendants: the workflow is quarantined.

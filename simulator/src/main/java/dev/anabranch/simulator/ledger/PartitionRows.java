@@ -10,10 +10,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.server.partition.store.PartitionTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Locates the rows of partitions in a node's store, where each group has a 16-bit key prefix. */
 public final class PartitionRows {
@@ -45,6 +47,21 @@ public final class PartitionRows {
   /** Returns a parser that is positioned after the table's byte. */
   public static KeyParser parseKey(byte[] storeKey) {
     return new KeyParser(Arrays.copyOfRange(storeKey, PREFIX_BYTES + 1, storeKey.length));
+  }
+
+  /** Passes the fields of each key after the table's byte, and the value, to {@code visitor}. */
+  public static void scanTable(
+      KeyValueReader store,
+      int partitionIndex,
+      PartitionTable table,
+      BiConsumer<KeyParser, byte[]> visitor) {
+    store.scan(
+        buildStoreKey(partitionIndex, table.startKey().build()),
+        buildStoreKey(partitionIndex, table.startKey().buildPrefixEnd()),
+        (key, value) -> {
+          visitor.accept(parseKey(key), value);
+          return true;
+        });
   }
 
   public static <M> M parseRow(Parser<M> parser, ByteString value) {

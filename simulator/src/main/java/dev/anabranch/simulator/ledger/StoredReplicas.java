@@ -7,6 +7,7 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.consensus.AppliedState;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -47,6 +48,17 @@ public final class StoredReplicas {
           return true;
         });
     return states;
+  }
+
+  /** Returns the index of each partition that {@code store} has and is not copying. */
+  public static List<Integer> listCompletePartitions(KeyValueReader store) {
+    return readAppliedStates(store).entrySet().stream()
+        .filter(replica -> !replica.getValue().hasTransfer())
+        .map(
+            replica ->
+                PartitionRows.getPartitionIndex(Shorts.toByteArray(replica.getKey().shortValue())))
+        .filter(partitionIndex -> partitionIndex >= 0)
+        .toList();
   }
 
   /** Returns a checksum of the keys and values of a group. */

@@ -225,6 +225,11 @@ public final class Scenario {
     monitor.runAfterNextCommit(task);
   }
 
+  /** Compares the backlog rows of {@code node} with the states that it stores. */
+  public void checkBacklog(SimulatedNode node) {
+    monitor.checkBacklog(node.getNodeId(), node.getMachine().getDisk().getRows());
+  }
+
   public void runFor(Duration duration) {
     getScheduler().runFor(duration);
   }

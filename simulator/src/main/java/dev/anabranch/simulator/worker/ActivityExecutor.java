@@ -44,9 +44,11 @@ final class ActivityExecutor {
   private Step.RunActivities getStep(PollActivityTaskQueueResponse task) {
     var position = ScriptRegistry.Position.decodeInput(task.getInput());
     Step step = requireNonNull(context.scripts().findStep(position));
-    return step instanceof Step.RunCompensatedActivity(Duration duration)
-        ? Step.runActivity(duration)
-        : (Step.RunActivities) step;
+    return switch (step) {
+      case Step.RunCompensatedActivity activity -> Step.runActivity(activity.duration());
+      case Step.RunOverlappingActivities activities -> Step.runActivity(activities.duration());
+      default -> (Step.RunActivities) step;
+    };
   }
 
   private boolean drawFinalFailure(PollActivityTaskQueueResponse task) {

@@ -7,6 +7,7 @@ import dev.anabranch.simulator.worker.ScriptRegistry.Position;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * its signals. A cancellation request cancels the run.
  */
 final class ScriptedRun {
+  private static final Duration OVERLAP_DELAY = Duration.ofMillis(20);
+
   private final ScriptRegistry scripts;
   private final String workflowId;
   private final ActivityUpdates updates;
@@ -118,7 +121,7 @@ final class ScriptedRun {
     if (step == null) {
       return List.of(Commands.createCompleteWorkflow(getResult()));
     }
-    if (issuedCommandCount > 0 && !needsCompensation) {
+    if (issuedCommandCount > 0 && !needsFurtherCommand()) {
       return List.of();
     }
     String stepId = "step-" + position.stepIndex();
@@ -142,6 +145,8 @@ final class ScriptedRun {
                 activity.duration(),
                 requestsEagerActivities));
       }
+      case Step.RunOverlappingActivities activities ->
+          createOverlappingCommands(stepId, activities);
       case Step.RunSignaledChild child -> createSignaledChild(child);
       case Step.Sleep sleep -> List.of(Commands.createStartTimer(stepId, sleep.duration()));
       case Step.AwaitSignal _ -> List.of();
@@ -155,6 +160,33 @@ final class ScriptedRun {
       case Step.SendSignal signal ->
           List.of(Commands.createSendSignal(signal, workflowId + "/" + stepId));
     };
+  }
+
+  private boolean needsFurtherCommand() {
+    return needsCompensation
+        || (scripts.findStep(position) instanceof Step.RunOverlappingActivities
+            && issuedCommandCount == 2
+            && outcomeCount > 0);
+  }
+
+  private List<Command> createOverlappingCommands(
+      String stepId, Step.RunOverlappingActivities activities) {
+    int index = issuedCommandCount == 0 ? 0 : 1;
+    Command.Builder activity =
+        Commands.createScheduleActivity(
+            stepId + "-" + index,
+            position.formatPosition() + ":" + index + ":" + signalHash,
+            activities.duration(),
+            /* isEager= */ false)
+            .toBuilder();
+    if (index == 0) {
+      return List.of(activity.build(), Commands.createStartTimer(stepId, OVERLAP_DELAY));
+    }
+    activity
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .getPriorityBuilder()
+        .setFairnessKey(activities.fairnessKey());
+    return List.of(activity.build());
   }
 
   private List<Command> createSignaledChild(Step.RunSignaledChild child) {
@@ -193,6 +225,6 @@ final class ScriptedRun {
         events.size());
     return scripts.findStep(position) instanceof Step.AwaitSignal wait
         ? signalNames.contains(wait.signalName())
-        : issuedCommandCount > 0 && outcomeCount == issuedCommandCount && !needsCompensation;
+        : issuedCommandCount > 0 && outcomeCount == issuedCommandCount && !needsFurtherCommand();
   }
 }

@@ -25,6 +25,7 @@ public final class SimulatedWorker {
   private final ActivityExecutor activityExecutor;
   private final WorkflowExecutor workflowExecutor;
   private final ApiChannel channel;
+  private Duration activityPollDelay = Duration.ZERO;
 
   private SimulatedWorker(
       WorkerContext context, WorkerOptions options, String identity, SiteBalancer site) {
@@ -70,6 +71,11 @@ public final class SimulatedWorker {
   /** Evicts a run after this fraction of its tasks, as the runs of other workflows would. */
   public void setEvictionProbability(double probability) {
     workflowExecutor.setEvictionProbability(probability);
+  }
+
+  /** Waits for {@code delay} after each activity task before the next poll, so that tasks wait. */
+  public void setActivityPollDelay(Duration delay) {
+    activityPollDelay = delay;
   }
 
   /** Ends the process. Its polls are cancelled and its running tasks never report. */
@@ -131,7 +137,11 @@ public final class SimulatedWorker {
         channel.call(method, request, POLL_TIMEOUT),
         task -> {
           taskHandler.accept(task);
-          pollAgain.run();
+          if (request instanceof PollActivityTaskQueueRequest && activityPollDelay.isPositive()) {
+            scheduler.schedule(activityPollDelay, pollAgain);
+          } else {
+            pollAgain.run();
+          }
         },
         _ -> scheduler.schedule(POLL_BACKOFF, pollAgain));
   }

@@ -28,6 +28,12 @@ public sealed interface Step {
   record RunActivities(int count, Duration duration, int failureCount, boolean dependsOnSignals)
       implements Step {}
 
+  /**
+   * Schedules an activity and a short timer. When either ends, it schedules a second activity with
+   * {@code fairnessKey}, and then waits for all three.
+   */
+  record RunOverlappingActivities(Duration duration, String fairnessKey) implements Step {}
+
   record Sleep(Duration duration) implements Step {}
 
   /** Waits until the run has received a signal with this name, at any time. */

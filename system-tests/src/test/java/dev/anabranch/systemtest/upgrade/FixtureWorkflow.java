@@ -94,9 +94,13 @@ record FixtureWorkflow(SiteClient client, String workflowId) {
   }
 
   void scheduleActivity() {
+    scheduleActivity("step");
+  }
+
+  void scheduleActivity(String activityId) {
     var attributes =
         ScheduleActivityTaskCommandAttributes.newBuilder()
-            .setActivityId("step")
+            .setActivityId(activityId)
             .setActivityType(ActivityType.newBuilder().setName("Step"))
             .setTaskQueue(getTaskQueue())
             .setInput(SdkPayloads.encodeValue("step input"))

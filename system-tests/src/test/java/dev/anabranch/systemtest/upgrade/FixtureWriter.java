@@ -329,6 +329,12 @@ final class FixtureWriter {
     startWorkflow("pending-timer").startTimer(FixtureWorkflow.LONG_DURATION);
     startWorkflow("scheduled-activity").scheduleActivity();
 
+    // Release 0.4.0 deletes the backlog row of the first activity.
+    FixtureWorkflow overlapping = startWorkflow("overlapping");
+    overlapping.scheduleActivity("first");
+    overlapping.sendSignal("next");
+    overlapping.scheduleActivity("second");
+
     FixtureWorkflow signaled = startWorkflow("signaled");
     for (int index = 0; index < 300; index++) {
       signaled.sendSignal("signal-" + index);

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens the data directories and the backups that {@link FixtureWriter} wrote with each release.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
 class PreviousReleaseIT extends ReleaseFixture {
   private static final ImmutableList<String> OPEN_WORKFLOW_IDS =
       ImmutableList.of(

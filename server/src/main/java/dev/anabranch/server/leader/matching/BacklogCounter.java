@@ -76,6 +76,13 @@ final class BacklogCounter {
     }
   }
 
+  /** Discards the counts, and any scan in progress, and scans the rows again. */
+  void restartCount() {
+    close();
+    firstChanges = new ConcurrentHashMap<>();
+    startScan();
+  }
+
   /** Call it when the session has closed. */
   void close() {
     rowCounts.forEach((label, count) -> publishChange(label, -count));
@@ -83,18 +90,27 @@ final class BacklogCounter {
   }
 
   /** The labels need the names of the namespaces. */
+  @SuppressWarnings("ReferenceEquality") // Each count has its own instance of firstChanges.
   private void startScan() {
+    Map<ByteString, FirstChange> changes = firstChanges;
+    if (changes == null) {
+      return;
+    }
     if (!directory.isLoaded()) {
       scheduleScan();
       return;
     }
-    Map<ByteString, FirstChange> changes = requireNonNull(firstChanges);
     Futures.handleOnLoop(
         session.getLoop(),
-        session.readScan(reader -> countInitialRows(reader, new HashMap<>(changes))),
+        session
+            .awaitCommit()
+            .thenCompose(
+                _ -> session.readScan(reader -> countInitialRows(reader, new HashMap<>(changes)))),
         counts -> {
-          firstChanges = null;
-          counts.forEachEntry(this::addRows);
+          if (firstChanges == changes) {
+            firstChanges = null;
+            counts.forEachEntry(this::addRows);
+          }
         },
         _ -> scheduleScan());
   }

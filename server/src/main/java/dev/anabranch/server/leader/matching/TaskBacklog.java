@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.DispatchableTasks;
+import dev.anabranch.engine.state.TaskChanges;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.versioning.TaskRouting;
@@ -20,6 +22,7 @@ import dev.anabranch.server.partition.metrics.TaskQueueMetrics;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -105,37 +108,71 @@ public final class TaskBacklog implements StateListener {
 
   @Override
   public void handleStateChange(StateChange change, KeyValueWriter writer) {
-    List<DispatchableTask> oldTasks =
-        DispatchableTasks.getChangedTasks(change.before(), change.after());
-    List<DispatchableTask> newTasks =
-        DispatchableTasks.getChangedTasks(change.after(), change.before());
-    if (oldTasks.equals(newTasks)) {
+    TaskChanges tasks = TaskChanges.compareStates(change.before(), change.after());
+    if (tasks.removedTasks().isEmpty() && tasks.addedTasks().isEmpty()) {
       return;
     }
+    // An offer can remove an empty route from queues, so all offers follow all changes.
     Set<BacklogRoute> changedQueues = new LinkedHashSet<>();
-    for (BacklogRow row : subtractTasks(change.key(), oldTasks, newTasks)) {
+    for (DispatchableTask task : tasks.removedTasks()) {
+      BacklogRow row = BacklogRow.forTask(change.key(), task);
       writer.delete(row.key());
       counter.recordChange(row, -1);
-      if (row.hasFairnessKey()) {
-        BacklogRow earlierRow = row.removeFairnessKey();
-        writer.delete(earlierRow.key());
-        withdrawRow(earlierRow);
-      }
+      deleteEarlierRow(row, writer, changedQueues);
       changeWindow(row, changedQueues, queue -> queue.removeRow(row.key()));
     }
-    for (BacklogRow row : subtractTasks(change.key(), newTasks, oldTasks)) {
-      writer.put(row.key(), row.encodeValue());
-      counter.recordChange(row, 1);
-      indexedTasks.increment();
-      changeWindow(
-          row,
-          changedQueues,
-          queue -> {
-            queue.addRow(row);
-            statistics.recordAddition(queue.getTarget(), row.hint().getPriority());
-          });
+    for (DispatchableTask task : tasks.addedTasks()) {
+      addRow(BacklogRow.forTask(change.key(), task), writer, changedQueues);
     }
     changedQueues.forEach(this::offerDueTasks);
+  }
+
+  /** Returns a mutable list of the tasks of {@code state} that have no row. Blocking. */
+  public static List<DispatchableTask> listTasksWithoutRow(
+      KeyValueReader reader, WorkflowKey workflow, WorkflowState state) {
+    List<DispatchableTask> tasks = new ArrayList<>(listTasks(state));
+    tasks.removeIf(task -> reader.get(BacklogRow.forTask(workflow, task).key()) != null);
+    return tasks;
+  }
+
+  /** {@code tasks} must belong to the workflow's last staged state. */
+  public void addMissingRows(WorkflowKey workflow, List<DispatchableTask> tasks) {
+    Set<BacklogRoute> changedQueues = new LinkedHashSet<>();
+    for (DispatchableTask task : tasks) {
+      BacklogRow row = BacklogRow.forTask(workflow, task);
+      deleteEarlierRow(row, session, changedQueues);
+      addRow(row, session, changedQueues);
+    }
+    changedQueues.forEach(this::offerDueTasks);
+  }
+
+  /** Replaces the counts of waiting tasks with those of the stored rows. */
+  public void recountRows() {
+    counter.restartCount();
+  }
+
+  private void addRow(BacklogRow row, KeyValueWriter writer, Set<BacklogRoute> changedQueues) {
+    writer.put(row.key(), row.encodeValue());
+    counter.recordChange(row, 1);
+    indexedTasks.increment();
+    changeWindow(
+        row,
+        changedQueues,
+        queue -> {
+          queue.addRow(row);
+          statistics.recordAddition(queue.getTarget(), row.hint().getPriority());
+        });
+  }
+
+  private void deleteEarlierRow(
+      BacklogRow row, KeyValueWriter writer, Set<BacklogRoute> changedQueues) {
+    if (row.hasFairnessKey()) {
+      BacklogRow earlierRow = row.removeFairnessKey();
+      writer.delete(earlierRow.key());
+      if (queues.containsKey(getRoute(earlierRow))) {
+        changeWindow(earlierRow, changedQueues, queue -> queue.removeRow(earlierRow.key()));
+      }
+    }
   }
 
   /** Stops offering a task that cannot start, so that it does not hold up its queue. */
@@ -202,18 +239,9 @@ public final class TaskBacklog implements StateListener {
     return priority > 0 ? priority : DEFAULT_PRIORITY;
   }
 
-  // Rows must not depend on the site's current version, which changes without a state change.
-  static List<DispatchableTask> listTasks(WorkflowState state) {
+  /** Rows must not depend on the site's current version, which changes without a state change. */
+  public static List<DispatchableTask> listTasks(WorkflowState state) {
     return DispatchableTasks.getTasks(state, state.getTipId().getFailoverVersion());
-  }
-
-  private static List<BacklogRow> subtractTasks(
-      WorkflowKey workflow, List<DispatchableTask> tasks, List<DispatchableTask> excludedTasks) {
-    Set<DispatchableTask> excluded = new HashSet<>(excludedTasks);
-    return tasks.stream()
-        .filter(task -> !excluded.contains(task))
-        .map(task -> BacklogRow.forTask(workflow, task))
-        .toList();
   }
 
   private void changeWindow(

@@ -20,15 +20,12 @@ import dev.anabranch.server.partition.cache.WorkflowLoader;
 import dev.anabranch.server.partition.context.StateChange.RunChange;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.pacing.BackgroundPacer;
-import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -40,7 +37,6 @@ import java.util.function.BiConsumer;
 public final class AttributeBackfill {
   private static final int MAX_PAGE_COST = 256;
   private static final int COST_PER_WORKFLOW = 8;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final Partition partition;
   private final LeaderSession session;
@@ -67,35 +63,18 @@ public final class AttributeBackfill {
 
   /** Call it from a service's factory. */
   public void start() {
-
-    continueAtStoredCursor();
-  }
-
-  private void continueAtStoredCursor() {
-    byte[] firstKey = PartitionTable.WORKFLOW_HEAD.startKey().build();
-    continueAt(
-        session.read(reader -> Objects.requireNonNullElse(reader.get(getCursorKey()), firstKey)));
-  }
-
-  private void continueAt(CompletableFuture<byte[]> cursor) {
-    Futures.handleOnLoop(
-        session.getLoop(),
-        cursor,
-        key -> {
-          if (key.length > 0) {
-            continueAt(amendPage(key));
-          }
-        },
-        failure -> {
-          Failures.reportFailure("the backfill of search attributes", failure);
-          session.getLoop().schedule(RETRY_DELAY, this::continueAtStoredCursor);
-        });
+    new PagedMigration(
+            session,
+            "the backfill of search attributes",
+            PartitionTable.WORKFLOW_HEAD,
+            getCursorKey(),
+            this::amendPage)
+        .start();
   }
 
   private CompletableFuture<byte[]> amendPage(byte[] startKey) {
     return session
-        .awaitCommit()
-        .thenCompose(_ -> session.readBulk(reader -> readPage(reader, startKey)))
+        .readBulk(reader -> readPage(reader, startKey))
         .thenCompose(
             page ->
                 partition
@@ -105,11 +84,7 @@ public final class AttributeBackfill {
                         _ ->
                             Futures.collectAll(
                                 page.amendments.stream().map(this::amendRun).toList()))
-                    .thenApply(
-                        _ -> {
-                          session.put(getCursorKey(), page.nextKey);
-                          return page.nextKey;
-                        }));
+                    .thenApply(_ -> page.nextKey));
   }
 
   private static Page readPage(GroupReader reader, byte[] startKey) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.pages.GroupReader;
-import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.state.InputIds;
@@ -13,15 +12,12 @@ import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.multisite.reconciliation.ReportIndexer;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,7 +28,6 @@ public final class DroppedInputBackfill {
   private static final int MAX_PAGE_ROW_COUNT = 1_024;
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int ROWS_PER_COST_UNIT = 16;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final Partition partition;
   private final LeaderSession session;
@@ -52,33 +47,17 @@ public final class DroppedInputBackfill {
   }
 
   public void start() {
-    byte[] firstKey = PartitionTable.INPUT.startKey().build();
-    continueAt(
-        session.read(reader -> Objects.requireNonNullElse(reader.get(getCursorKey()), firstKey)));
-  }
-
-  private void continueAt(CompletableFuture<byte[]> cursor) {
-    Futures.handleOnLoop(
-        session.getLoop(),
-        cursor,
-        key -> {
-          if (key.length > 0) {
-            continueAt(
-                session
-                    .awaitCommit()
-                    .thenCompose(_ -> session.readBulk(reader -> readPage(reader, key)))
-                    .thenCompose(this::writePage));
-          }
-        },
-        failure -> {
-          Failures.reportFailure("the backfill of dropped inputs", failure);
-          session.getLoop().schedule(RETRY_DELAY, this::start);
-        });
+    new PagedMigration(
+            session,
+            "the backfill of dropped inputs",
+            PartitionTable.INPUT,
+            getCursorKey(),
+            key -> session.readBulk(reader -> readPage(reader, key)).thenCompose(this::writePage))
+        .start();
   }
 
   private CompletableFuture<byte[]> writePage(Page page) {
     page.inputs.forEach(row -> ReportIndexer.writeInputRow(session, row.getKey(), row.getValue()));
-    session.put(getCursorKey(), page.nextKey);
     return page.nextKey.length == 0
         ? completedFuture(page.nextKey)
         : partition

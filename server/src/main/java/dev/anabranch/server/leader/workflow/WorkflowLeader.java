@@ -6,6 +6,7 @@ import dev.anabranch.server.leader.matching.AttemptSlots;
 import dev.anabranch.server.leader.matching.AwaitedTasks;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.TaskBacklog;
+import dev.anabranch.server.leader.migration.BacklogRepair;
 import dev.anabranch.server.leader.orphan.AncestorClient;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Partition;
@@ -56,6 +57,7 @@ record WorkflowLeader(
             new AncestorGate(partition, backlog, ancestors),
             dispatcher);
     partition.addStateListener(backlog);
+    new BacklogRepair(partition, backlog).start();
     partition.addStateListener(slots);
     AwaitedTasks awaitedTasks = new AwaitedTasks(matcher, partition, directory);
     partition.addStateListener(awaitedTasks);

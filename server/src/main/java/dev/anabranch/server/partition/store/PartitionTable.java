@@ -88,6 +88,8 @@ public enum PartitionTable {
    * limit.
    */
   ATTEMPT_SLOT(0x34),
+  /** One row: the next workflow whose backlog rows are compared with its state. */
+  BACKLOG_REPAIR(0x35),
   /** List and count indexes. */
   VISIBILITY(0x40),
   /** (namespace ID, workflow ID): the wake time of a schedule or a batch operation. */
