@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** The cached and the durable content of a sparse file. A sector is written atomically. */
@@ -21,6 +23,7 @@ final class FileContent {
   /** The unsynced versions that later writes have replaced, if the device can reorder writes. */
   private final TreeMap<Long, List<byte[]>> replacedSectors = new TreeMap<>();
 
+  private final NavigableSet<Long> unreadableSectors = new TreeSet<>();
   private boolean reordersWrites;
   private long durableSize;
   private long size;
@@ -51,6 +54,7 @@ final class FileContent {
       int length = Math.min(SECTOR_BYTES - offset, source.remaining());
       byte[] sector = getSector(cursor / SECTOR_BYTES).clone();
       source.get(sector, offset, length);
+      unreadableSectors.remove(cursor / SECTOR_BYTES);
       byte[] replaced =
           dirtySectors.put(
               cursor / SECTOR_BYTES, Arrays.equals(sector, ZERO_SECTOR) ? ZERO_SECTOR : sector);
@@ -109,6 +113,25 @@ final class FileContent {
     byte[] sector = Arrays.copyOf(getSector(sectorIndex), SECTOR_BYTES);
     sector[(int) (position % SECTOR_BYTES)] ^= (byte) (1 << bitIndex);
     sectors.put(sectorIndex, sector);
+  }
+
+  /** Replaces the whole sectors from {@code position} on, in the cache and on the medium. */
+  void replaceSectors(long position, byte[] bytes) {
+    for (int offset = 0; offset < bytes.length; offset += SECTOR_BYTES) {
+      long sectorIndex = (position + offset) / SECTOR_BYTES;
+      (dirtySectors.containsKey(sectorIndex) ? dirtySectors : durableSectors)
+          .put(sectorIndex, Arrays.copyOfRange(bytes, offset, offset + SECTOR_BYTES));
+    }
+  }
+
+  /** Lasts until the sector of {@code position} is written. */
+  void markUnreadable(long position) {
+    unreadableSectors.add(position / SECTOR_BYTES);
+  }
+
+  boolean isReadable(long position, int byteCount) {
+    Long sectorIndex = unreadableSectors.ceiling(position / SECTOR_BYTES);
+    return sectorIndex == null || sectorIndex * SECTOR_BYTES >= position + byteCount;
   }
 
   /** Returns a durable copy of the cached content. */

@@ -11,6 +11,7 @@ import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,6 +129,35 @@ public final class VirtualDisk {
   /** Inverts a random bit of the byte at {@code position}. */
   public void corruptFile(String path, long position) {
     getFile(path).flipBit(position, random.nextInt(Byte.SIZE));
+  }
+
+  /** Returns zeros after the end of the file. */
+  public byte[] readFile(String path, long position, int byteCount) {
+    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+    getFile(path).read(position, bytes);
+    return bytes.array();
+  }
+
+  /** Replaces whole sectors, as a lost or misplaced write does. The file keeps its size. */
+  public void overwriteFile(String path, long position, byte[] bytes) {
+    getFile(path).replaceSectors(position, bytes);
+  }
+
+  /** Makes reads of the sector of {@code position} fail, until it is written again. */
+  public void markUnreadable(String path, long position) {
+    getFile(path).markUnreadable(position);
+  }
+
+  /** Shortens a file durably. Call it while no process runs. */
+  public void truncateFile(String path, long size) {
+    getFile(path).truncate(size);
+    getFile(path).sync();
+  }
+
+  /** Deletes a file durably. Call it while no process runs. */
+  public void deleteFile(String path) {
+    fileTable.deleteFile(path);
+    fileTable.syncDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
   }
 
   /** Makes store calls fail their checksum. Once one has, the next process gets an empty store. */
@@ -302,11 +332,11 @@ public final class VirtualDisk {
     return Objects.requireNonNull(fileTable.getFiles().get(path), "no file has the path " + path);
   }
 
-  /** The exception of a full disk or a failed sync. */
+  /** The exception of a full disk, a failed sync or an unreadable sector. */
   public static final class InjectedFault extends IOException {
     private static final long serialVersionUID = 1;
 
-    private InjectedFault(String message) {
+    InjectedFault(String message) {
       super(message);
     }
   }

@@ -71,7 +71,10 @@ final class VirtualFileSystem implements Disk {
 
     @Override
     public int read(long position, ByteBuffer target) throws IOException {
-      return getContent().read(position, target);
+      if (!getContent().isReadable(position, target.remaining())) {
+        throw new VirtualDisk.InjectedFault("Input/output error");
+      }
+      return content.read(position, target);
     }
 
     @Override
