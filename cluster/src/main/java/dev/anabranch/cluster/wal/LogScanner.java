@@ -35,11 +35,16 @@ public final class LogScanner {
 
   public static LogScan scanLog(Disk disk, RecordVisitor visitor) throws IOException {
     LogScan scan = new LogScanner(disk, visitor).scanSegments(SegmentFormat.findSegmentPaths(disk));
-    int lastSegment = new LastSegmentFile(disk).readSegment();
+    int lastSegment = SegmentNumberFile.forLastSegment(disk).readSegment();
     if (scan.corruption() == null
         && lastSegment != 0
         && scan.endPosition() < LogPosition.create(lastSegment, SegmentFormat.HEADER_BYTES)) {
       String corruption = "it has no segment " + SegmentFormat.getPath(lastSegment);
+      return new LogScan(scan.firstSegment(), scan.endPosition(), corruption);
+    }
+    int firstSegment = SegmentNumberFile.forFirstSegment(disk).readSegment();
+    if (scan.corruption() == null && firstSegment != 0 && scan.firstSegment() > firstSegment) {
+      String corruption = "it has no segment " + SegmentFormat.getPath(firstSegment);
       return new LogScan(scan.firstSegment(), scan.endPosition(), corruption);
     }
     if (scan.corruption() == null && scan.endPosition() < EndPositionFile.readPosition(disk)) {

@@ -74,6 +74,7 @@ final class SegmentArchive {
       // A start finds a segment in a spare file only after one that has its name.
       nameSegments();
       disk.syncDirectory(SegmentFormat.DIRECTORY);
+      SegmentNumberFile.forFirstSegment(disk).writeSegment(segment);
     }
     int maxSpareCount = Math.max(1, RETAINED_FILE_COUNT - (lastSegment - segment + 1));
     while (firstSegment < segment) {

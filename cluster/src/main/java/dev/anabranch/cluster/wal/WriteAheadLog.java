@@ -43,7 +43,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private final int segmentBytes;
   private final SegmentArchive archive;
-  private final LastSegmentFile lastSegmentFile;
+  private final SegmentNumberFile lastSegmentFile;
   private final Disk disk;
   private final Executor writeExecutor;
   private final Executor archiveExecutor;
@@ -72,7 +72,7 @@ public final class WriteAheadLog implements AutoCloseable {
       Disk disk,
       int segmentBytes,
       SegmentArchive archive,
-      LastSegmentFile lastSegmentFile,
+      SegmentNumberFile lastSegmentFile,
       @Nullable EndPositionFile endPositionFile,
       SegmentWriter writer) {
     this.runtime = runtime;
@@ -105,7 +105,8 @@ public final class WriteAheadLog implements AutoCloseable {
         LogPosition.getOffset(scan.endPosition()) == 0
             ? SegmentWriter.createSegment(disk, scan.firstSegment(), 0, segmentBytes)
             : SegmentWriter.resumeSegment(disk, scan.endPosition(), segmentBytes);
-    var lastSegmentFile = new LastSegmentFile(disk);
+    SegmentNumberFile.forFirstSegment(disk).writeSegment(scan.firstSegment());
+    var lastSegmentFile = SegmentNumberFile.forLastSegment(disk);
     lastSegmentFile.writeSegment(LogPosition.getSegment(writer.getEndPosition()));
     EndPositionFile endPositionFile =
         isUnreplicated ? EndPositionFile.create(disk, writer.getEndPosition()) : null;

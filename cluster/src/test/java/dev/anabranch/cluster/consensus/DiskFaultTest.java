@@ -187,6 +187,39 @@ class DiskFaultTest {
     assertThatThrownBy(() -> cluster.startNode(LEADER)).hasMessageContaining("has no segment");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void refusesToStartOnlyReplicaWhoseFirstSegmentIsMissing(int initialWriteCount) {
+    var cluster =
+        ReplicaCluster.startCluster(1, SMALL_LOG.withUnreplicated(true), List.of(LEADER), 1);
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    cluster.waitForWrites(initialWriteCount);
+    cluster.getScheduler().runUntil("one segment", () -> listSegments(machine).size() == 1);
+    cluster.getScheduler().runUntil("a second segment", () -> listSegments(machine).size() == 2);
+    machine.killProcess();
+    String path = listSegments(machine).getFirst();
+    machine.getDisk().deleteFile(path);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> cluster.startNode(LEADER))
+          .hasMessageContainingAll("no segment " + path, "restore the data directory");
+    }
+  }
+
+  @Test
+  void repairsLogWhoseFirstSegmentIsMissing() {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 1);
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    cluster.getScheduler().runUntil("a second segment", () -> listSegments(machine).size() == 2);
+    machine.killProcess();
+    machine.getDisk().deleteFile(listSegments(machine).getFirst());
+
+    cluster.startNode(LEADER);
+
+    assertThat(cluster.getHost(LEADER).hasFoundCorruptLog()).isTrue();
+    cluster.verifyConvergence();
+  }
+
   @Test
   void refusesToStartUnreplicatedPartitionThatHasLostItsStore() {
     var cluster =
