@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.consensus;
 
 import com.google.common.primitives.ImmutableLongArray;
+import dev.anabranch.cluster.consensus.raft.EntryIds;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.HardState;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,11 @@ record RecoveredReplica(
       return;
     }
     if (pagePositions == null) {
-      rows.markPagesLost();
+      long lastIndex = index.getLastIndex();
+      rows.markPagesLost(EntryIds.create(index.getTerm(lastIndex), lastIndex));
+    } else if (!applied.hasTransfer() && applied.getIndex() < hardState.getPagesSyncedIndex()) {
+      // The log rebuilds a replaced store, and overwrites synced pages with their earlier content.
+      log.saveSyncedPages(applied.getIndex(), hardState.getSyncedPageCount());
     } else if (!applied.hasTransfer() && applied.getIndex() > hardState.getPagesSyncedIndex()) {
       log.setSyncedPages(applied.getIndex(), rows.getPages().getSyncedPageCount());
       if (!isLogUsable || !pagePositions.isEmpty()) {

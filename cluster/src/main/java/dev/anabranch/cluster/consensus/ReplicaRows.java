@@ -140,11 +140,16 @@ final class ReplicaRows {
     pages.queueWrite(write, applied.getLastPageWrite().getIndex(), 0);
   }
 
-  /** Makes the state incomplete until the pages have been copied. */
-  void markPagesLost() {
+  /**
+   * Makes the state incomplete until the pages have been copied. It blocks until that is durable,
+   * because the next write can extend the file, which would hide the loss from the next start.
+   */
+  void markPagesLost(EntryId retainedEntry) {
     if (!applied.hasTransfer()) {
-      TransferProgress.Builder progress = TransferProgress.newBuilder().setCopied(true);
+      TransferProgress.Builder progress =
+          TransferProgress.newBuilder().setCopied(true).setRetainedEntry(retainedEntry);
       store.write(batch -> saveApplied(applied.toBuilder().setTransfer(progress).build(), batch));
+      store.flush();
     }
   }
 

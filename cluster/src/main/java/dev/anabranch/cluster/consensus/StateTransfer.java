@@ -62,6 +62,7 @@ final class StateTransfer implements ReplicatedState {
   private final ReplicaLog log;
   private final ReplicaRows rows;
   private Step step;
+  private EntryId retainedEntry;
   private long initialAppliedBytes;
   private long copiedBytes;
   private int reservedBytes = TransferPacer.MIN_CHUNK_BYTES;
@@ -78,6 +79,7 @@ final class StateTransfer implements ReplicatedState {
     this.log = log;
     this.rows = rows;
     AppliedState applied = rows.getApplied();
+    retainedEntry = applied.getTransfer().getRetainedEntry();
     if (applied.hasTransfer()) {
       step = applied.getTransfer().getCopied() ? Step.REPLAYING : Step.READY;
     } else {
@@ -100,6 +102,13 @@ final class StateTransfer implements ReplicatedState {
     AppliedState applied = rows.getApplied();
     return EntryIds.getMax(
         ReplicaRows.getEntryId(applied), applied.getTransfer().getNewestChunkEntry());
+  }
+
+  @Override
+  public EntryId getRetainedEntry() {
+    return isComplete() || host.options().acceptsDataLoss()
+        ? EntryId.getDefaultInstance()
+        : retainedEntry;
   }
 
   @Override
@@ -142,6 +151,7 @@ final class StateTransfer implements ReplicatedState {
     // A restart that finds the earlier rows must not trust the page file.
     log.setSyncedPages(0, 0);
     log.discardEntries(base);
+    retainedEntry = EntryId.getDefaultInstance();
     if (pageTransfer != null) {
       pageTransfer.close();
       pageTransfer = null;

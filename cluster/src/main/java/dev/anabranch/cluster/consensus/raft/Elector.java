@@ -27,7 +27,8 @@ final class Elector {
   private static final int MAX_TIMEOUT_TICKS = 8;
   private static final int MAX_RETRY_TICKS = 3;
 
-  private record UnsentVote(NodeId candidate, long term, long ballotId, boolean isAnnounced) {}
+  private record UnsentVote(
+      NodeId candidate, long term, VoteRequest request, boolean isAnnounced) {}
 
   private final RaftState state;
   private final RaftContext context;
@@ -130,10 +131,10 @@ final class Elector {
     dropOutdatedBallots();
     if (term == state.getTerm() && storage.getVotedFor() == null && isLogSufficient(request)) {
       storage.saveVote(term, candidate);
-      unsentVote = new UnsentVote(candidate, term, request.getBallotId(), false);
+      unsentVote = new UnsentVote(candidate, term, request, false);
       resetTimeout();
     } else {
-      sendVote(candidate, request.getBallotId(), false);
+      sendVote(candidate, request, false);
       if (deposesRemoteLeader) {
         // The candidate's log is too short, and the group would be leaderless until a timeout.
         handleCampaignRequest();
@@ -180,16 +181,16 @@ final class Elector {
   void sendDurableVote() {
     if (unsentVote != null && storage.isVoteDurable()) {
       if (unsentVote.term() == state.getTerm()) {
-        sendVote(unsentVote.candidate(), unsentVote.ballotId(), true);
+        sendVote(unsentVote.candidate(), unsentVote.request(), true);
       }
       unsentVote = null;
     } else if (unsentVote != null
         && !unsentVote.isAnnounced()
         && unsentVote.term() == state.getTerm()
         && storage.isStalled()) {
-      sendUnsyncedVote(unsentVote.candidate(), unsentVote.ballotId());
+      sendUnsyncedVote(unsentVote.candidate(), unsentVote.request());
       unsentVote =
-          new UnsentVote(unsentVote.candidate(), unsentVote.term(), unsentVote.ballotId(), true);
+          new UnsentVote(unsentVote.candidate(), unsentVote.term(), unsentVote.request(), true);
     }
   }
 
@@ -197,9 +198,9 @@ final class Elector {
     boolean isEligible = term >= state.getTerm() && isLogSufficient(request);
     boolean isGranted = isEligible && storage.isVoteDurable();
     if (isEligible && !isGranted && storage.isStalled()) {
-      sendUnsyncedVote(candidate, request.getBallotId());
+      sendUnsyncedVote(candidate, request);
     } else {
-      sendVote(candidate, request.getBallotId(), isGranted);
+      sendVote(candidate, request, isGranted);
     }
     if (!isLogSufficient(request) && preElection == null && election == null) {
       handleLeaderLoss();
@@ -232,7 +233,7 @@ final class Elector {
   /**
    * A replica without complete state cannot lead, so it demands no more than what is committed. One
    * whose disk hangs demands no more than what it has synced. None of their later entries has
-   * counted towards a commit.
+   * counted towards a commit, except as {@link RaftState#createVote(EntryId)} describes.
    */
   private boolean isLogSufficient(VoteRequest request) {
     ReplicatedState replicatedState = context.replicatedState();
@@ -285,14 +286,21 @@ final class Elector {
     state.sendMessage(voter, RaftMessage.newBuilder().setVoteRequest(request));
   }
 
-  private void sendVote(NodeId candidate, long ballotId, boolean isGranted) {
-    VoteResponse.Builder response = state.createVote().setBallotId(ballotId).setGranted(isGranted);
+  private void sendVote(NodeId candidate, VoteRequest request, boolean isGranted) {
+    VoteResponse.Builder response =
+        state
+            .createVote(request.getLastEntry())
+            .setBallotId(request.getBallotId())
+            .setGranted(isGranted);
     state.sendMessage(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }
 
-  private void sendUnsyncedVote(NodeId candidate, long ballotId) {
+  private void sendUnsyncedVote(NodeId candidate, VoteRequest request) {
     VoteResponse.Builder response =
-        state.createVote().setBallotId(ballotId).setGrantedUnsynced(true);
+        state
+            .createVote(request.getLastEntry())
+            .setBallotId(request.getBallotId())
+            .setGrantedUnsynced(true);
     state.sendMessage(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }
 

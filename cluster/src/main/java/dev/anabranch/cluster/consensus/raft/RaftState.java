@@ -125,6 +125,19 @@ final class RaftState {
         .setEstablished(storage.wasAdmitted() && uptimeTicks >= ESTABLISHED_TICKS);
   }
 
+  /**
+   * A replica that has lost its pages cannot lead, so it must grant a log that is shorter than its
+   * own. That vote is like an empty replica's: only other voters can show that the difference has
+   * not committed.
+   */
+  VoteResponse.Builder createVote(EntryId candidateEntry) {
+    VoteResponse.Builder vote = createVote();
+    if (EntryIds.compare(candidateEntry, context.replicatedState().getRetainedEntry()) < 0) {
+      vote.setAttested(false).setEstablished(false).setCreatedEmpty(true);
+    }
+    return vote;
+  }
+
   /** Returns the voters, and the nodes that can have become voters if the disks are old copies. */
   List<NodeId> listPossibleVoters() {
     List<NodeId> placedNodes = context.placedNodes().get().orElse(List.of());

@@ -13,6 +13,12 @@ public interface ReplicatedState {
   /** Returns the newest entry whose effects the state contains in part. It is committed. */
   EntryId getNewestEntry();
 
+  /**
+   * Returns the last entry that this replica can have acknowledged before its state became
+   * incomplete, if it has kept its log. Otherwise returns the default instance.
+   */
+  EntryId getRetainedEntry();
+
   /** Discards the state and the log, continues the log after {@code base}, and copies the state. */
   void startTransfer(AppliedState base);
 }

@@ -146,6 +146,11 @@ final class MemoryStorage implements RaftStorage, ReplicatedState {
   }
 
   @Override
+  public EntryId getRetainedEntry() {
+    return EntryId.getDefaultInstance();
+  }
+
+  @Override
   public void startTransfer(AppliedState base) {
     throw new AssertionError("a log that is never truncated needs no transfer");
   }
