@@ -165,7 +165,13 @@ final class ClientAccessIT {
   @Test
   void administrationNeedsTheAdminRoleInTheRightScope() {
     List<String> namespaceMethods =
-        List.of("UpdateNamespace", "FailoverNamespace", "DeleteNamespace", "AddSearchAttributes");
+        List.of(
+            "UpdateNamespace",
+            "FailoverNamespace",
+            "DeleteNamespace",
+            "AddSearchAttributes",
+            "UpdateTaskQueue",
+            "UpdateTaskQueueConfig");
     List<String> deploymentMethods =
         List.of(
             "RegisterNamespace",

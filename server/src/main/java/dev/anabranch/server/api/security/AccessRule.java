@@ -54,14 +54,17 @@ record AccessRule(@Nullable Role role, @Nullable FieldDescriptor namespaceField)
     }
   }
 
-  private static @Nullable Role selectRole(String service, String method) {
+  static @Nullable Role selectRole(String service, String method) {
     if (CONNECTION_METHODS.contains(method)) {
       return null;
     }
     if (READ_METHOD.matcher(method).matches()) {
       return Role.READER;
     }
-    return service.equals(WorkflowServiceGrpc.SERVICE_NAME) && !method.endsWith("Namespace")
+    // These change a namespace's settings, as the admin service does.
+    boolean changesSettings =
+        method.endsWith("Namespace") || method.equals("UpdateTaskQueueConfig");
+    return service.equals(WorkflowServiceGrpc.SERVICE_NAME) && !changesSettings
         ? Role.WRITER
         : Role.ADMIN;
   }
