@@ -3,8 +3,10 @@ package dev.anabranch.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.util.JsonFormat;
+import dev.anabranch.protocol.TimeRanges;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
@@ -53,7 +55,8 @@ public final class OutputOptions {
           ? JsonFormat.printer()
               .includingDefaultValueFields()
               .omittingInsignificantWhitespace()
-              .print(message)
+              .print(
+                  message instanceof Message built ? TimeRanges.clampStoredValues(built) : message)
           : new ObjectMapper().writeValueAsString(result);
     } catch (InvalidProtocolBufferException | JsonProcessingException exception) {
       throw new UncheckedIOException(exception);

@@ -3,6 +3,7 @@ package dev.anabranch.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -22,7 +23,7 @@ public final class ClientMessages {
   private ClientMessages() {}
 
   /** Returns the message of {@link #parseWithBytes}. */
-  public static <M> M parseMessage(Parser<M> parser, ByteString bytes)
+  public static <M extends Message> M parseMessage(Parser<M> parser, ByteString bytes)
       throws InvalidProtocolBufferException {
     return parseWithBytes(parser, bytes).message();
   }
@@ -30,9 +31,19 @@ public final class ClientMessages {
   /**
    * Fails if {@code bytes} is malformed, has too many {@link MessageElements}, or nests deeper than
    * {@link #MAX_NESTING_DEPTH}. A failure that nests too deep loses causes instead, because its
-   * task would otherwise time out and repeat.
+   * task would otherwise time out and repeat. Durations and timestamps pass {@link TimeRanges}.
    */
-  public static <M> ParsedMessage<M> parseWithBytes(Parser<M> parser, ByteString bytes)
+  public static <M extends Message> ParsedMessage<M> parseWithBytes(
+      Parser<M> parser, ByteString bytes) throws InvalidProtocolBufferException {
+    ParsedMessage<M> parsed = parseWithinNestingDepth(parser, bytes);
+    if (!TimeRanges.checkRequest(parsed.message().getDescriptorForType(), parsed.bytes())) {
+      return parsed;
+    }
+    ByteString newBytes = TimeRanges.truncateDurations(parsed.message()).toByteString();
+    return new ParsedMessage<>(parser.parseFrom(newBytes), newBytes);
+  }
+
+  private static <M> ParsedMessage<M> parseWithinNestingDepth(Parser<M> parser, ByteString bytes)
       throws InvalidProtocolBufferException {
     try {
       return new ParsedMessage<>(parseUnchanged(parser, bytes), bytes);

@@ -2,13 +2,14 @@ package dev.anabranch.engine.state;
 
 import com.google.protobuf.Duration;
 import com.google.protobuf.Timestamp;
+import dev.anabranch.protocol.TimeRanges;
 import java.time.ZoneId;
 import java.util.Map;
 
 /** Converts between protobuf's time types and milliseconds, the resolution of workflow time. */
 public final class Times {
   /** Longer durations are truncated to 100 years, so that sums cannot overflow. */
-  public static final long MAX_DURATION_MILLIS = 100L * 365 * 24 * 60 * 60 * 1_000;
+  public static final long MAX_DURATION_MILLIS = TimeRanges.MAX_DURATION_SECONDS * 1_000;
 
   private static final int NANOS_PER_MILLI = 1_000_000;
   private static final int NANOS_PER_SECOND = 1_000_000_000;

@@ -1,6 +1,7 @@
 package dev.anabranch.server.api.grpc;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
@@ -36,11 +37,11 @@ record RequestFrame(ByteString bytes, boolean isCompressed) {
   }
 
   /** Returns the request message, or throws an {@link ApiException} that names the defect. */
-  <Q> ClientMessages.ParsedMessage<Q> parseRequest(Parser<Q> parser) {
+  <Q extends Message> ClientMessages.ParsedMessage<Q> parseRequest(Parser<Q> parser) {
     return parseRequest(parser, MAX_REQUEST_BYTES);
   }
 
-  <Q> ClientMessages.ParsedMessage<Q> parseRequest(Parser<Q> parser, int maxBytes) {
+  <Q extends Message> ClientMessages.ParsedMessage<Q> parseRequest(Parser<Q> parser, int maxBytes) {
     try {
       return ClientMessages.parseWithBytes(parser, inflateBytes(maxBytes));
     } catch (IOException failure) {

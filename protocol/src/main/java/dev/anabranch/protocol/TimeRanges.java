@@ -1,0 +1,162 @@
+package dev.anabranch.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Duration;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+
+/** Keeps the durations and timestamps of any message within the ranges that JSON can express. */
+public final class TimeRanges {
+  /** Longer durations are truncated to 100 years, as in Temporal, so that sums cannot overflow. */
+  public static final long MAX_DURATION_SECONDS = 100L * 365 * 24 * 60 * 60;
+
+  private static final long MAX_VALID_DURATION_SECONDS = 315_576_000_000L;
+  private static final long MIN_TIMESTAMP_SECONDS = -62_135_596_800L;
+  private static final long MAX_TIMESTAMP_SECONDS = 253_402_300_799L;
+  private static final int MAX_NANOS = 999_999_999;
+  private static final Map<Descriptor, Boolean> HAS_TIMES_BY_TYPE = new ConcurrentHashMap<>();
+
+  private TimeRanges() {}
+
+  /** Replaces the invalid values that earlier releases have stored by the nearest valid ones. */
+  public static Message clampStoredValues(Message message) {
+    return mapTimes(message, time -> clampTime(time, MAX_VALID_DURATION_SECONDS));
+  }
+
+  /** Truncates each duration to {@link #MAX_DURATION_SECONDS}. */
+  static Message truncateDurations(Message request) {
+    return mapTimes(request, time -> clampTime(time, MAX_DURATION_SECONDS));
+  }
+
+  /**
+   * Returns whether {@code request}, which has been parsed, needs {@link #truncateDurations}. Fails
+   * for an invalid timestamp, and for a duration with invalid nanoseconds.
+   */
+  static boolean checkRequest(Descriptor type, ByteString request)
+      throws InvalidProtocolBufferException {
+    try {
+      return hasTimes(type) && checkFields(type, request.newCodedInput());
+    } catch (IOException failure) {
+      throw new InvalidProtocolBufferException(failure.getMessage());
+    }
+  }
+
+  /** Reading the bytes is several times faster than reflection on the message. */
+  private static boolean checkFields(Descriptor type, CodedInputStream input) throws IOException {
+    boolean hasLongDuration = false;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      if (field == null
+          || WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_LENGTH_DELIMITED
+          || !hasTimes(field)) {
+        input.skipField(tag);
+        continue;
+      }
+      int outerLimit = input.pushLimit(input.readRawVarint32());
+      Descriptor fieldType = field.getMessageType();
+      if (fieldType.equals(Duration.getDescriptor())) {
+        hasLongDuration |= checkDuration(field, Duration.parseFrom(input));
+      } else if (fieldType.equals(Timestamp.getDescriptor())) {
+        checkTimestamp(field, Timestamp.parseFrom(input));
+      } else {
+        hasLongDuration |= checkFields(fieldType, input);
+      }
+      input.popLimit(outerLimit);
+    }
+    return hasLongDuration;
+  }
+
+  private static boolean checkDuration(FieldDescriptor field, Duration value) throws IOException {
+    long seconds = value.getSeconds();
+    if (clampNanos(value) != value.getNanos()) {
+      throw new IOException(
+          "%s is not a valid duration: %d s and %d ns."
+              .formatted(field.getName(), seconds, value.getNanos()));
+    }
+    return seconds > MAX_DURATION_SECONDS || seconds < -MAX_DURATION_SECONDS;
+  }
+
+  private static void checkTimestamp(FieldDescriptor field, Timestamp value) throws IOException {
+    if (!value.equals(clampTime(value, MAX_DURATION_SECONDS))) {
+      throw new IOException(
+          "%s is not a valid timestamp of the years 1 to 9999: %d s and %d ns."
+              .formatted(field.getName(), value.getSeconds(), value.getNanos()));
+    }
+  }
+
+  private static Message clampTime(Message time, long maxDurationSeconds) {
+    if (time instanceof Duration value) {
+      long seconds = Math.clamp(value.getSeconds(), -maxDurationSeconds, maxDurationSeconds);
+      int nanos = seconds == value.getSeconds() ? clampNanos(value) : 0;
+      return value.toBuilder().setSeconds(seconds).setNanos(nanos).build();
+    }
+    if (time instanceof Timestamp value) {
+      return value.toBuilder()
+          .setSeconds(Math.clamp(value.getSeconds(), MIN_TIMESTAMP_SECONDS, MAX_TIMESTAMP_SECONDS))
+          .setNanos(Math.clamp(value.getNanos(), 0, MAX_NANOS))
+          .build();
+    }
+    return time;
+  }
+
+  /** The nanoseconds have the sign of the seconds. */
+  private static int clampNanos(Duration value) {
+    long seconds = value.getSeconds();
+    return Math.clamp(value.getNanos(), seconds > 0 ? 0 : -MAX_NANOS, seconds < 0 ? 0 : MAX_NANOS);
+  }
+
+  private static Message mapTimes(Message message, UnaryOperator<Message> mapper) {
+    if (isTime(message.getDescriptorForType())) {
+      return mapper.apply(message);
+    }
+    if (!hasTimes(message.getDescriptorForType())) {
+      return message;
+    }
+    Message.Builder result = message.toBuilder();
+    for (Map.Entry<FieldDescriptor, Object> entry : message.getAllFields().entrySet()) {
+      if (hasTimes(entry.getKey())) {
+        result.setField(
+            entry.getKey(),
+            entry.getValue() instanceof List<?> items
+                ? items.stream().map(item -> mapTimes((Message) item, mapper)).toList()
+                : mapTimes((Message) entry.getValue(), mapper));
+      }
+    }
+    return result.build();
+  }
+
+  private static boolean hasTimes(FieldDescriptor field) {
+    return field.getType() == FieldDescriptor.Type.MESSAGE && hasTimes(field.getMessageType());
+  }
+
+  private static boolean hasTimes(Descriptor type) {
+    Boolean hasTimes = HAS_TIMES_BY_TYPE.get(type);
+    return hasTimes != null
+        ? hasTimes
+        : HAS_TIMES_BY_TYPE.computeIfAbsent(type, _ -> canReachTime(type, new HashSet<>()));
+  }
+
+  private static boolean canReachTime(Descriptor type, Set<Descriptor> visitedTypes) {
+    return isTime(type)
+        || (visitedTypes.add(type)
+            && type.getFields().stream()
+                .filter(field -> field.getType() == FieldDescriptor.Type.MESSAGE)
+                .anyMatch(field -> canReachTime(field.getMessageType(), visitedTypes)));
+  }
+
+  private static boolean isTime(Descriptor type) {
+    return type.equals(Duration.getDescriptor()) || type.equals(Timestamp.getDescriptor());
+  }
+}
