@@ -122,18 +122,11 @@ public final class ServerProcess implements Closeable {
     node.getApi().addFilter(security.getCallFilter());
     grpcListener = startGrpcListener(security, clientLoops);
     resources.register(grpcListener::close);
-    httpListener = resources.register(HttpListener.start(config.listen().http(), security));
-    StatusRoutes.addRoutes(httpListener, this::isReady, registry::scrape);
-    ActiveNamespaces namespaces = node.getActiveNamespaces();
-    StatusRoutes.addActiveRoute(
-        httpListener,
-        this::isReady,
-        name -> !node.getMembership().isDisconnected() && namespaces.isActive(name));
-    runtime
-        .getControlLoop()
-        .execute(() -> namespaces.addListener(grpcListener::setNamespaceActive));
-    ConsoleRoutes.addRoutes(httpListener, node.getConsoleGateway(), config);
-    RestRoutes.addRoutes(httpListener, node.getApi(), runtime.getClock());
+    var httpLoop = runtime.startSocketLoops("http", 1).next();
+    httpListener =
+        resources.register(
+            HttpListener.start(config.listen().http(), security, httpLoop, runtime.getClock()));
+    addHttpRoutes(registry);
     startupWarmUp =
         resources.register(
             new StartupWarmUp(
@@ -261,6 +254,20 @@ public final class ServerProcess implements Closeable {
             registry.counter(PartitionMetrics.REPLICATED_TRANSITIONS)::count,
             runtime::getUtilization);
     return new StandbyWarmUp(config.dataDirectory(), load, StandbyWarmUp.STEP_COUNT);
+  }
+
+  private void addHttpRoutes(PrometheusMeterRegistry registry) {
+    StatusRoutes.addRoutes(httpListener, this::isReady, registry::scrape);
+    ActiveNamespaces namespaces = node.getActiveNamespaces();
+    StatusRoutes.addActiveRoute(
+        httpListener,
+        this::isReady,
+        name -> !node.getMembership().isDisconnected() && namespaces.isActive(name));
+    runtime
+        .getControlLoop()
+        .execute(() -> namespaces.addListener(grpcListener::setNamespaceActive));
+    ConsoleRoutes.addRoutes(httpListener, node.getConsoleGateway(), config);
+    RestRoutes.addRoutes(httpListener, node.getApi(), runtime.getClock());
   }
 
   private void checkReadiness() {

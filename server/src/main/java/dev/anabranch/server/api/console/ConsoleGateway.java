@@ -144,8 +144,9 @@ public final class ConsoleGateway {
             clock,
             getTimeout(call),
             new CallHeaders("anabranch-console", false, call.getAuthorization(), false));
-    return api.call(method, method.parseRequest(call.getRequest().newInput()), context)
-        .thenApply(response -> BytesValue.of(response.toByteString()));
+    Message request = method.parseRequest(call.getRequest().newInput());
+    return api.callSerialized(method, request, call.getRequest(), context)
+        .thenApply(BytesValue::of);
   }
 
   private static Duration getTimeout(ConsoleCall call) {

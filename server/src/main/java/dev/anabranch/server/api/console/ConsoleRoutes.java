@@ -1,17 +1,19 @@
 package dev.anabranch.server.api.console;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
 import com.google.rpc.Code;
-import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.console.ConsoleCall;
 import dev.anabranch.server.api.http.HttpCall;
 import dev.anabranch.server.api.http.HttpListener;
 import dev.anabranch.server.api.http.HttpReply;
+import dev.anabranch.server.api.rest.RequestDecoder;
+import dev.anabranch.server.api.rest.ResponseEncoder;
 import dev.anabranch.server.api.security.Principal;
 import dev.anabranch.server.api.security.Role;
 import dev.anabranch.server.config.NodeConfig;
@@ -20,9 +22,9 @@ import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -37,8 +39,8 @@ public final class ConsoleRoutes {
   private ConsoleRoutes() {}
 
   public static void addRoutes(HttpListener listener, ConsoleGateway gateway, NodeConfig config) {
-    listener.addRoute("GET", "/", ConsoleRoutes::serveFile);
-    listener.addRoute("GET", "/api/deployment", _ -> describeDeployment(config));
+    listener.addRoute("GET", "/", call -> completedFuture(serveFile(call)));
+    listener.addRoute("GET", "/api/deployment", _ -> completedFuture(describeDeployment(config)));
     listener.addRoute("GET", "/api/nodes/", call -> probeNodes(gateway, call));
     listener.addRoute("POST", "/api/", call -> serveApiCall(gateway, call));
   }
@@ -57,7 +59,7 @@ public final class ConsoleRoutes {
       if (file == null) {
         throw new ApiException(Code.NOT_FOUND, "the console has no file " + name);
       }
-      return new HttpReply(200, contentType + "; charset=utf-8", file.readAllBytes());
+      return new HttpReply(200, contentType + "; charset=utf-8", ByteString.readFrom(file));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + name + " from the class path", e);
     }
@@ -74,57 +76,47 @@ public final class ConsoleRoutes {
     return createJsonReply(deployment);
   }
 
-  private static HttpReply probeNodes(ConsoleGateway gateway, HttpCall call) {
-    call.principal().checkRole(Principal.ALL_NAMESPACES, Role.READER);
-    return createJsonReply(gateway.probeNodes(matchPath(NODES_PATH, call).group(1)).join());
+  private static CompletableFuture<HttpReply> probeNodes(ConsoleGateway gateway, HttpCall call) {
+    call.getPrincipal().checkRole(Principal.ALL_NAMESPACES, Role.READER);
+    return gateway
+        .probeNodes(matchPath(NODES_PATH, call).group(1))
+        .thenApply(ConsoleRoutes::createJsonReply);
   }
 
   private static HttpReply createJsonReply(Object value) {
     try {
-      return new HttpReply(200, JSON_TYPE, new ObjectMapper().writeValueAsBytes(value));
+      return new HttpReply(
+          200, JSON_TYPE, ByteString.copyFrom(new ObjectMapper().writeValueAsBytes(value)));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static HttpReply serveApiCall(ConsoleGateway gateway, HttpCall call) {
+  private static CompletableFuture<HttpReply> serveApiCall(ConsoleGateway gateway, HttpCall call) {
     Matcher path = matchPath(API_PATH, call);
     MethodDescriptor<Message, Message> method = ConsoleGateway.getMethod(path.group(2));
-    ConsoleCall consoleCall =
-        ConsoleCall.newBuilder()
-            .setMethod(path.group(2))
-            .setRequest(parseRequest(method, call).toByteString())
-            .setAuthorization(call.authorization())
-            .build();
-    Message response =
-        method.parseResponse(
-            gateway.callSite(path.group(1), consoleCall).join().getValue().newInput());
-    try {
-      String json =
-          JsonFormat.printer()
-              .includingDefaultValueFields()
-              .omittingInsignificantWhitespace()
-              .print(response);
-      return new HttpReply(200, JSON_TYPE, json.getBytes(StandardCharsets.UTF_8));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static Message parseRequest(MethodDescriptor<Message, Message> method, HttpCall call) {
-    Message.Builder request = method.parseRequest(InputStream.nullInputStream()).toBuilder();
-    try {
-      JsonFormat.parser().merge(new String(call.body(), StandardCharsets.UTF_8), request);
-      return request.build();
-    } catch (InvalidProtocolBufferException e) {
-      throw Errors.createInvalidArgument("invalid request body: %s", e.getMessage());
-    }
+    call.getPrincipal().checkMethod(method, /* namespace= */ "");
+    return call.decodeBody(
+            body ->
+                ConsoleCall.newBuilder()
+                    .setMethod(path.group(2))
+                    .setRequest(RequestDecoder.decodeBody(method, body).toByteString())
+                    .setAuthorization(call.getHeaders().authorization())
+                    .build())
+        .thenCompose(consoleCall -> gateway.callSite(path.group(1), consoleCall))
+        .thenCompose(
+            response ->
+                call.encodeResponse(
+                    response.getValue(),
+                    bytes ->
+                        ResponseEncoder.encodeWithDefaults(
+                            method.parseResponse(bytes.newInput()))));
   }
 
   private static Matcher matchPath(Pattern pattern, HttpCall call) {
-    Matcher matcher = pattern.matcher(call.uri().getPath());
+    Matcher matcher = pattern.matcher(call.getTarget().getPath());
     if (!matcher.matches()) {
-      throw new ApiException(Code.NOT_FOUND, "no route for " + call.uri().getPath());
+      throw new ApiException(Code.NOT_FOUND, "no route for " + call.getTarget().getPath());
     }
     return matcher;
   }

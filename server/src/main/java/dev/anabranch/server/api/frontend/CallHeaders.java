@@ -1,5 +1,7 @@
 package dev.anabranch.server.api.frontend;
 
+import java.util.function.UnaryOperator;
+
 /**
  * The request metadata that the server reads.
  *
@@ -15,6 +17,15 @@ public record CallHeaders(
 
   /** The headers of a call from the Java SDK without credentials. */
   public static final CallHeaders JAVA_SDK = new CallHeaders("temporal-java", true, "", false);
+
+  /** {@code findValue} returns the header with a lowercase name, or an empty string. */
+  public static CallHeaders parseHeaders(UnaryOperator<String> findValue) {
+    return new CallHeaders(
+        findValue.apply("client-name"),
+        !"false".equalsIgnoreCase(findValue.apply("xdc-redirection")),
+        findValue.apply("authorization"),
+        findValue.apply("supported-features").contains("follows-next-run-id"));
+  }
 
   /**
    * Returns whether the SDK's client is built on Temporal's Core library, which retries a failed

@@ -9,7 +9,7 @@ import com.google.rpc.Status;
  * quote client input, and a client that gets larger trailers closes the connection with all of its
  * calls.
  */
-final class ErrorTrailers {
+public final class ErrorTrailers {
   /** The limit of {@code grpc-message}, after percent-encoding. */
   private static final int MAX_MESSAGE_BYTES = 2_000;
 
@@ -21,7 +21,7 @@ final class ErrorTrailers {
   private ErrorTrailers() {}
 
   /** Truncates the message. Oversized details keep only their types, which SDKs dispatch on. */
-  static Status limitStatus(Status status) {
+  public static Status limitStatus(Status status) {
     Status.Builder limited = status.toBuilder().setMessage(truncateMessage(status.getMessage()));
     if (limited.build().getSerializedSize() > MAX_STATUS_BYTES) {
       limited.getDetailsBuilderList().forEach(detail -> detail.clearValue());

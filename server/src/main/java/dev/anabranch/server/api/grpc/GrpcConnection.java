@@ -73,12 +73,7 @@ final class GrpcConnection extends Http2ServerConnection {
 
   /** Call it when {@code headers} arrives. */
   CallContext createContext(RequestHeaders headers, Duration timeout) {
-    var callHeaders =
-        new CallHeaders(
-            headers.getValue("client-name"),
-            !"false".equalsIgnoreCase(headers.getValue("xdc-redirection")),
-            headers.getValue("authorization"),
-            headers.getValue("supported-features").contains("follows-next-run-id"));
+    CallHeaders callHeaders = CallHeaders.parseHeaders(headers::getValue);
     var context = new CallContext(clock, timeout, callHeaders, clientAddress, memory.responses());
     context.setClientProbe(clientProbe, lastProbeNanos);
     return context;

@@ -1,11 +1,10 @@
 package dev.anabranch.server.api.http;
 
-import java.nio.charset.StandardCharsets;
+import com.google.protobuf.ByteString;
 
 /** The response of an HTTP route. */
-public record HttpReply(int status, String contentType, byte[] body) {
+public record HttpReply(int status, String contentType, ByteString body) {
   public static HttpReply createText(int status, String text) {
-    return new HttpReply(
-        status, "text/plain; charset=utf-8", (text + "\n").getBytes(StandardCharsets.UTF_8));
+    return new HttpReply(status, "text/plain; charset=utf-8", ByteString.copyFromUtf8(text + "\n"));
   }
 }

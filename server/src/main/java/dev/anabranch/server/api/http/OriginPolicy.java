@@ -3,8 +3,8 @@ package dev.anabranch.server.api.http;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.google.rpc.Code;
-import com.sun.net.httpserver.Headers;
 import dev.anabranch.protocol.ApiException;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Objects;
 
 /** Keeps a web page of another origin from acting through a browser that can reach this node. */
@@ -12,10 +12,10 @@ final class OriginPolicy {
   private OriginPolicy() {}
 
   /** A request without browser headers passes, because no page can have caused it. */
-  static void checkOrigin(String method, Headers headers) {
-    String fetchSite = headers.getFirst("Sec-Fetch-Site");
-    String origin = headers.getFirst("Origin");
-    String host = headers.getFirst("Host");
+  static void checkOrigin(String method, HttpHeaders headers) {
+    String fetchSite = headers.get("Sec-Fetch-Site");
+    String origin = headers.get("Origin");
+    String host = headers.get("Host");
     boolean sameOrigin =
         fetchSite != null
             ? fetchSite.equals("same-origin") || fetchSite.equals("none")
@@ -26,9 +26,9 @@ final class OriginPolicy {
   }
 
   /** Defeats DNS rebinding, where a page's own host name resolves to the loopback address. */
-  static void checkLoopbackHost(Headers headers) {
+  static void checkLoopbackHost(HttpHeaders headers) {
     String host =
-        HostAndPort.fromString(Objects.requireNonNullElse(headers.getFirst("Host"), "localhost"))
+        HostAndPort.fromString(Objects.requireNonNullElse(headers.get("Host"), "localhost"))
             .getHost();
     if (!host.equals("localhost") && !InetAddresses.isInetAddress(host)) {
       throw new ApiException(

@@ -1,8 +1,9 @@
 package dev.anabranch.server.api.http;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.server.api.security.Principal;
 import dev.anabranch.server.api.security.Role;
-import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,9 +28,9 @@ public final class StatusRoutes {
         "/metrics",
         call -> {
           // Metrics name namespaces, so they need a role in all of them.
-          call.principal().checkRole(Principal.ALL_NAMESPACES, Role.READER);
-          return new HttpReply(
-              200, PROMETHEUS_TYPE, metrics.get().getBytes(StandardCharsets.UTF_8));
+          call.getPrincipal().checkRole(Principal.ALL_NAMESPACES, Role.READER);
+          return CompletableFuture.completedFuture(
+              new HttpReply(200, PROMETHEUS_TYPE, ByteString.copyFromUtf8(metrics.get())));
         });
   }
 

@@ -10,10 +10,13 @@ import com.google.gson.Strictness;
 import com.google.gson.TypeAdapter;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
+import com.google.gson.stream.JsonWriter;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +29,51 @@ final class JsonTrees {
 
   /** Fails unless {@code bytes} is exactly one JSON value in UTF-8. */
   static JsonElement parseJson(byte[] bytes) throws IOException {
-    var reader =
-        new JsonReader(new InputStreamReader(new ByteArrayInputStream(bytes), UTF_8.newDecoder()));
-    reader.setStrictness(Strictness.STRICT);
+    JsonReader reader = createReader(new ByteArrayInputStream(bytes));
     JsonElement value = ADAPTER.read(reader);
     if (reader.peek() != JsonToken.END_DOCUMENT) {
       throw new IOException("data follows the JSON value");
     }
     return value;
+  }
+
+  /** The reader fails on anything but strict JSON in UTF-8. */
+  static JsonReader createReader(InputStream input) {
+    var reader = new JsonReader(new InputStreamReader(input, UTF_8.newDecoder()));
+    reader.setStrictness(Strictness.STRICT);
+    return reader;
+  }
+
+  /** Consumes the next token, and returns its text if it is a name or a scalar. */
+  static String readToken(JsonReader reader) throws IOException {
+    String text = "";
+    switch (reader.peek()) {
+      case BEGIN_OBJECT -> reader.beginObject();
+      case END_OBJECT -> reader.endObject();
+      case BEGIN_ARRAY -> reader.beginArray();
+      case END_ARRAY -> reader.endArray();
+      case NAME -> text = reader.nextName();
+      case STRING, NUMBER -> text = reader.nextString();
+      case BOOLEAN -> text = String.valueOf(reader.nextBoolean());
+      case NULL -> reader.nextNull();
+      case END_DOCUMENT -> throw new EOFException("the JSON value has ended");
+    }
+    return text;
+  }
+
+  static void copyToken(JsonReader reader, JsonWriter writer) throws IOException {
+    JsonToken token = reader.peek();
+    String text = readToken(reader);
+    switch (token) {
+      case BEGIN_OBJECT -> writer.beginObject();
+      case END_OBJECT -> writer.endObject();
+      case BEGIN_ARRAY -> writer.beginArray();
+      case END_ARRAY -> writer.endArray();
+      case NAME -> writer.name(text);
+      case STRING -> writer.value(text);
+      case NULL -> writer.nullValue();
+      default -> writer.jsonValue(text);
+    }
   }
 
   /** Accepts a field's JSON name and its name in the schema. */

@@ -4,21 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.Errors;
-import java.io.IOException;
+import io.temporal.api.common.v1.Payload;
 import java.util.Base64;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between a payload's full form, which has its metadata and data in Base64, and its
  * shorthand, which is the JSON value that it holds.
  */
 final class PayloadShorthand {
-  private static final String METADATA = "metadata";
-  private static final String DATA = "data";
+  static final String METADATA = "metadata";
+  static final String DATA = "data";
   private static final String ENCODING = "encoding";
   private static final String MESSAGE_TYPE = "messageType";
-  private static final String MESSAGE_TYPE_PROPERTY = "_protoMessageType";
+  static final String MESSAGE_TYPE_PROPERTY = "_protoMessageType";
   private static final String NULL_ENCODING = encodeText("binary/null");
   private static final String JSON_ENCODING = encodeText("json/plain");
   private static final String PROTOBUF_ENCODING = encodeText("json/protobuf");
@@ -51,43 +52,39 @@ final class PayloadShorthand {
     return payload;
   }
 
-  /** Returns null if the shorthand would lose a part of {@code payload}, a full form. */
-  static @Nullable JsonElement findShorthand(JsonObject payload) {
-    if (!isFullForm(payload)) {
-      return null;
-    }
-    JsonObject metadata = payload.getAsJsonObject(METADATA);
-    String encoding = metadata.get(ENCODING).getAsString();
-    if (encoding.equals(NULL_ENCODING)) {
-      // Temporal prints this form in place of null, also in a list of shorthands.
-      return payload;
-    }
-    boolean isProtobuf = encoding.equals(PROTOBUF_ENCODING) && metadata.has(MESSAGE_TYPE);
+  /** Returns false if the shorthand would lose a part of {@code payload}. */
+  static boolean hasShorthand(Payload payload) {
+    boolean isProtobuf = hasEncoding(payload, "json/protobuf");
     if (isProtobuf
-        ? metadata.size() != 2
-        : !encoding.equals(JSON_ENCODING) || metadata.size() != 1) {
-      return null;
+        ? payload.getMetadataCount() == 2 && payload.containsMetadata(MESSAGE_TYPE)
+        : payload.getMetadataCount() == 1 && hasEncoding(payload, "json/plain")) {
+      return payload.getExternalPayloadsCount() == 0
+          && ShorthandScan.isUnambiguousJson(payload.getData(), isProtobuf);
     }
-    JsonElement value;
-    try {
-      value = JsonTrees.parseJson(decodeBytes(payload.get(DATA)));
-    } catch (IOException _) {
-      return null;
-    }
-    if (!(value instanceof JsonObject object)) {
-      return isProtobuf ? null : value;
-    }
-    if (isFullForm(object) || object.has(MESSAGE_TYPE_PROPERTY)) {
-      return null;
-    }
-    if (isProtobuf) {
-      String messageType = new String(decodeBytes(metadata.get(MESSAGE_TYPE)), UTF_8);
-      object.addProperty(MESSAGE_TYPE_PROPERTY, messageType);
-    }
-    return object;
+    return isNull(payload) && payload.getExternalPayloadsCount() == 0;
   }
 
-  private static boolean isFullForm(JsonObject object) {
+  static boolean isNull(Payload payload) {
+    return hasEncoding(payload, "binary/null");
+  }
+
+  /** Returns the JSON of a payload that has a shorthand and is not null. */
+  static String formatShorthand(Payload payload) {
+    String json = payload.getData().toStringUtf8().strip();
+    if (!payload.containsMetadata(MESSAGE_TYPE)) {
+      return json;
+    }
+    String members = json.substring(1, json.length() - 1).strip();
+    var messageType = new JsonPrimitive(payload.getMetadataOrThrow(MESSAGE_TYPE).toStringUtf8());
+    return "{%s\"%s\":%s}"
+        .formatted(members.isEmpty() ? "" : members + ",", MESSAGE_TYPE_PROPERTY, messageType);
+  }
+
+  private static boolean hasEncoding(Payload payload, String encoding) {
+    return payload.getMetadataOrDefault(ENCODING, ByteString.EMPTY).toStringUtf8().equals(encoding);
+  }
+
+  static boolean isFullForm(JsonObject object) {
     if (!(object.get(METADATA) instanceof JsonObject metadata)
         || !metadata.has(ENCODING)
         || !metadata.asMap().values().stream().allMatch(PayloadShorthand::isBase64)) {

@@ -2,6 +2,7 @@ package dev.anabranch.server.api.rest;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
@@ -12,21 +13,26 @@ import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
 import com.google.protobuf.Message;
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.WrappersProto;
 import com.google.protobuf.util.JsonFormat;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ClientMessages;
+import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Payloads;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Builds the request of one call from its body, query and path, in rising precedence. */
-final class RequestDecoder {
+public final class RequestDecoder {
   /** A payload of two bytes takes about a kilobyte on its way through two JSON trees. */
   private static final int MAX_MESSAGE_COUNT = 20_000;
 
@@ -41,6 +47,13 @@ final class RequestDecoder {
   RequestDecoder(HttpBinding binding, boolean usesShorthand) {
     this.binding = binding;
     this.usesShorthand = usesShorthand;
+  }
+
+  /** Decodes a body that has the whole request, with payloads in their full form. */
+  public static Message decodeBody(MethodDescriptor<Message, Message> method, byte[] body) {
+    var binding = new HttpBinding(method, "POST", "", /* hasBody= */ true);
+    return new RequestDecoder(binding, /* usesShorthand= */ false)
+        .decodeRequest(body, ImmutableListMultimap.of(), Map.of());
   }
 
   /** Throws {@code INVALID_ARGUMENT}, also for a request that the gRPC port would refuse. */
@@ -113,7 +126,13 @@ final class RequestDecoder {
   /** Returns {@code value} in the form that protobuf's parser reads. */
   private JsonElement normalizeValue(FieldDescriptor field, JsonElement value) {
     if (field.getJavaType() == JavaType.MESSAGE) {
-      return normalizeMessage(field.getMessageType(), value);
+      Descriptor type = field.getMessageType();
+      if (type.getFile().equals(WrappersProto.getDescriptor())) {
+        return normalizeValue(type.findFieldByName("value"), value);
+      }
+      return type.equals(Timestamp.getDescriptor())
+          ? normalizeTimestamp(field, value)
+          : normalizeMessage(type, value);
     }
     // The parser would read a list of one value as that value.
     if (!value.isJsonPrimitive()) {
@@ -150,12 +169,30 @@ final class RequestDecoder {
     return value;
   }
 
+  /** Protobuf's parser would read month 25 as the January of a later year. */
+  private static JsonElement normalizeTimestamp(FieldDescriptor field, JsonElement value) {
+    try {
+      String text = JsonTrees.isString(value) ? value.getAsString() : "";
+      return new JsonPrimitive(OffsetDateTime.parse(text).toInstant().toString());
+    } catch (DateTimeParseException _) {
+      throw Errors.createInvalidArgument(
+          "%s is not a valid RFC 3339 timestamp: %s", field.getJsonName(), value);
+    }
+  }
+
   /** Accepts the names of Temporal's earlier schemas too, such as {@code RejectDuplicate}. */
   private static JsonElement normalizeEnum(EnumDescriptor type, JsonElement value) {
     String name =
         CaseFormat.UPPER_CAMEL.to(CaseFormat.UPPER_UNDERSCORE, type.getName())
             + "_"
             + CaseFormat.UPPER_CAMEL.to(CaseFormat.UPPER_UNDERSCORE, value.getAsString());
-    return type.findValueByName(name) == null ? value : new JsonPrimitive(name);
+    if (type.findValueByName(name) != null) {
+      return new JsonPrimitive(name);
+    }
+    if (type.findValueByName(value.getAsString()) == null
+        && !NUMBER.matcher(value.getAsString()).matches()) {
+      throw Errors.createInvalidArgument("%s has no value %s.", type.getName(), value);
+    }
+    return value;
   }
 }

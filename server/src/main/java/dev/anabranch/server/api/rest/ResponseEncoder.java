@@ -2,109 +2,121 @@ package dev.anabranch.server.api.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
-import com.google.gson.JsonArray;
-import com.google.gson.JsonElement;
-import com.google.gson.JsonObject;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import com.google.gson.stream.JsonWriter;
 import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import com.google.protobuf.TypeRegistry;
-import com.google.protobuf.util.JsonFormat;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.api.http.HttpReply;
-import io.temporal.api.common.v1.Payload;
-import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.errordetails.v1.NotFoundFailure;
+import java.io.BufferedWriter;
 import java.io.IOException;
-import java.util.Objects;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.util.List;
 
 /** Prints a response or an error as the JSON that Temporal's HTTP API sends. */
-record ResponseEncoder(boolean usesShorthand, boolean isPretty) {
-  private static final TypeRegistry DETAIL_TYPES =
+public record ResponseEncoder(boolean usesShorthand, boolean isPretty) {
+  static final TypeRegistry DETAIL_TYPES =
       TypeRegistry.newBuilder().add(NotFoundFailure.getDescriptor()).build();
-  private static final JsonFormat.Printer PRINTER =
-      JsonFormat.printer().usingTypeRegistry(DETAIL_TYPES).omittingInsignificantWhitespace();
-  private static final Gson PRETTY_PRINTER =
-      new GsonBuilder().setPrettyPrinting().serializeNulls().disableHtmlEscaping().create();
+
+  /** Indentation can multiply the size of a nested payload by several hundred. */
+  private static final int MAX_INDENTATION_BYTES = 8 << 20;
+
+  private static final int MAX_INDENTATION_FACTOR = 8;
+
+  private interface Body {
+    void writeJson(JsonWriter writer) throws IOException;
+  }
+
+  /** Prints unset fields too, and payloads in their full form. */
+  public static HttpReply encodeWithDefaults(Message response) {
+    return new ResponseEncoder(/* usesShorthand= */ false, /* isPretty= */ false)
+        .encodeMessage(response, /* includesDefaults= */ true);
+  }
 
   HttpReply encodeResponse(Message response) {
+    return encodeMessage(response, /* includesDefaults= */ false);
+  }
+
+  HttpReply encodeError(ApiException error) {
+    return createReply(
+        getHttpStatus(error),
+        writer -> {
+          writer.beginObject();
+          writer.name("code").value(error.getStatus().getCode());
+          writer.name("message").value(error.getStatus().getMessage());
+          writeDetails(writer, error.getStatus().getDetailsList());
+          writer.endObject();
+        });
+  }
+
+  private HttpReply encodeMessage(Message message, boolean includesDefaults) {
+    return createReply(
+        200,
+        writer -> new JsonPrinter(writer, usesShorthand, includesDefaults).writeMessage(message));
+  }
+
+  /** Omits the details that Temporal's API does not define. */
+  private void writeDetails(JsonWriter writer, List<Any> details) throws IOException {
+    boolean isEmpty = true;
+    for (Any detail : details) {
+      Descriptor type = DETAIL_TYPES.getDescriptorForTypeUrl(detail.getTypeUrl());
+      if (type != null) {
+        if (isEmpty) {
+          writer.name("details").beginArray();
+          isEmpty = false;
+        }
+        writer.beginObject();
+        new JsonPrinter(writer, usesShorthand, /* includesDefaults= */ false)
+            .writeFields(DynamicMessage.parseFrom(type, detail.getValue()));
+        writer.name("@type").value(detail.getTypeUrl()).endObject();
+      }
+    }
+    if (!isEmpty) {
+      writer.endArray();
+    }
+  }
+
+  private HttpReply createReply(int status, Body body) {
     try {
-      return createReply(200, convertMessage(response));
+      ByteString.Output output = ByteString.newOutput();
+      JsonWriter writer = createWriter(output);
+      body.writeJson(writer);
+      writer.flush();
+      ByteString json = output.toByteString();
+      return new HttpReply(status, "application/json", isPretty ? indentJson(json) : json);
     } catch (IOException failure) {
       throw new IllegalStateException("cannot print the response as JSON", failure);
     }
   }
 
-  /** Omits the details that Temporal's API does not define. */
-  HttpReply encodeError(ApiException error) {
-    JsonObject status = new JsonObject();
-    status.addProperty("code", error.getStatus().getCode());
-    status.addProperty("message", error.getStatus().getMessage());
-    JsonArray details = new JsonArray();
-    try {
-      for (Any detail : error.getStatus().getDetailsList()) {
-        Descriptor type = DETAIL_TYPES.getDescriptorForTypeUrl(detail.getTypeUrl());
-        if (type != null) {
-          JsonObject fields = convertMessage(DynamicMessage.parseFrom(type, detail.getValue()));
-          fields.addProperty("@type", detail.getTypeUrl());
-          details.add(fields);
-        }
+  /** Returns {@code json} itself if its indentation is too large. */
+  private static ByteString indentJson(ByteString json) throws IOException {
+    long maxBytes =
+        json.size() + Math.min((long) MAX_INDENTATION_FACTOR * json.size(), MAX_INDENTATION_BYTES);
+    ByteString.Output output = ByteString.newOutput();
+    JsonWriter writer = createWriter(output);
+    writer.setIndent("  ");
+    JsonReader reader = JsonTrees.createReader(json.newInput());
+    reader.setNestingLimit(Integer.MAX_VALUE);
+    while (reader.peek() != JsonToken.END_DOCUMENT) {
+      JsonTrees.copyToken(reader, writer);
+      if (output.size() > maxBytes) {
+        return json;
       }
-    } catch (IOException failure) {
-      throw new IllegalStateException("cannot print the details of " + error, failure);
     }
-    if (!details.isEmpty()) {
-      status.add("details", details);
-    }
-    return createReply(getHttpStatus(error), status);
+    writer.flush();
+    return output.toByteString();
   }
 
-  private JsonObject convertMessage(Message message) throws IOException {
-    var tree = JsonTrees.parseJson(PRINTER.print(message).getBytes(UTF_8)).getAsJsonObject();
-    if (usesShorthand) {
-      JsonTrees.mapValues(message.getDescriptorForType(), tree, ResponseEncoder::applyShorthand);
-    }
-    return tree;
-  }
-
-  private static JsonElement applyShorthand(FieldDescriptor field, JsonElement value) {
-    if (!(value instanceof JsonObject message)) {
-      return value;
-    }
-    Descriptor type = field.getMessageType();
-    if (type.equals(Payload.getDescriptor())) {
-      return Objects.requireNonNullElse(PayloadShorthand.findShorthand(message), value);
-    }
-    if (type.equals(Payloads.getDescriptor())) {
-      return convertPayloads(message);
-    }
-    JsonTrees.mapValues(type, message, ResponseEncoder::applyShorthand);
-    return value;
-  }
-
-  /** The payloads become a list only if each has a shorthand. */
-  private static JsonElement convertPayloads(JsonObject message) {
-    JsonArray payloads =
-        Objects.requireNonNullElseGet(message.getAsJsonArray("payloads"), JsonArray::new);
-    JsonArray values = new JsonArray();
-    for (JsonElement payload : payloads) {
-      JsonElement value = PayloadShorthand.findShorthand(payload.getAsJsonObject());
-      if (value == null) {
-        JsonTrees.mapValues(Payloads.getDescriptor(), message, ResponseEncoder::applyShorthand);
-        return message;
-      }
-      values.add(value);
-    }
-    return values;
-  }
-
-  private HttpReply createReply(int status, JsonObject body) {
-    String text = isPretty ? PRETTY_PRINTER.toJson(body) : body.toString();
-    return new HttpReply(status, "application/json", text.getBytes(UTF_8));
+  private static JsonWriter createWriter(OutputStream output) {
+    return new JsonWriter(new BufferedWriter(new OutputStreamWriter(output, UTF_8)));
   }
 
   /** The mapping of {@code google.rpc.Code}. */

@@ -17,13 +17,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,14 +86,14 @@ public final class NodeSecurity implements Closeable {
     return authenticator.isEnabled();
   }
 
-  /** Authenticates the caller of the HTTP route {@code target}, and audits a refusal. */
-  public Principal authenticateHttpCaller(String target, String authorization) {
-    try {
-      return authenticator.authenticateCaller(authorization);
-    } catch (ApiException refusal) {
-      auditLog.recordRefusal(target, refusal);
-      throw refusal;
-    }
+  /** Throws {@code UNAUTHENTICATED}, which the caller passes to {@link #recordRefusal}. */
+  public Principal authenticateCaller(String authorization) {
+    return authenticator.authenticateCaller(authorization);
+  }
+
+  /** Audits the refusal of a request for the HTTP route {@code target}. */
+  public void recordRefusal(String target, ApiException refusal) {
+    auditLog.recordRefusal(target, refusal);
   }
 
   public CallFilter getCallFilter() {
@@ -110,17 +107,10 @@ public final class NodeSecurity implements Closeable {
         : GrpcSslContexts.configure(SslContextBuilder.forServer(clientTls.getKeyManager())).build();
   }
 
-  public @Nullable SSLContext createHttpContext() throws IOException {
-    if (clientTls == null) {
-      return null;
-    }
-    try {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(new KeyManager[] {clientTls.getKeyManager()}, null, null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IOException("cannot create the TLS context for HTTP", e);
-    }
+  public @Nullable SslContext createHttpContext() throws IOException {
+    return clientTls == null
+        ? null
+        : SslContextBuilder.forServer(clientTls.getKeyManager()).build();
   }
 
   public TcpOptions.@Nullable MutualTls createPeerContexts() throws IOException {

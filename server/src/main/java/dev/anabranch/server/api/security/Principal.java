@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import io.grpc.MethodDescriptor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -44,6 +45,25 @@ public record Principal(String name, ImmutableMap<String, Role> roles) {
           Code.PERMISSION_DENIED,
           "'%s' lacks the permission '%s:%s'"
               .formatted(name, namespace, role.name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  /**
+   * Throws {@code PERMISSION_DENIED} if no request of {@code method} can pass, so that none needs
+   * to be parsed. {@code namespace} is the request's, or empty if that is not yet known.
+   */
+  public void checkMethod(MethodDescriptor<?, ?> method, String namespace) {
+    Role role =
+        AccessRule.selectRole(
+            String.valueOf(method.getServiceName()), String.valueOf(method.getBareMethodName()));
+    if (role != null && !namespace.isEmpty()) {
+      checkRole(namespace, role);
+    } else if (role != null
+        && roles.values().stream().noneMatch(each -> includesRole(each, role))) {
+      throw new ApiException(
+          Code.PERMISSION_DENIED,
+          "'%s' lacks the permission '%s' in every namespace"
+              .formatted(name, role.name().toLowerCase(Locale.ROOT)));
     }
   }
 

@@ -1,58 +1,49 @@
 package dev.anabranch.server.api.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.google.common.base.Splitter;
-import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.server.api.security.NodeSecurity;
-import dev.anabranch.server.config.Address;
-import dev.anabranch.server.config.NodeConfig;
-import dev.anabranch.server.config.NodeConfigBuilder;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.api.security.AuditLog;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 final class HttpListenerTest {
   private final AtomicInteger actionCount = new AtomicInteger();
-  private NodeSecurity security;
+  @AutoClose private LoopbackListener server;
   private HttpListener listener;
 
   @BeforeEach
   void startListener() throws IOException {
-    Address address = new Address("127.0.0.1", 0);
-    NodeConfig.Site site =
-        new NodeConfig.Site("s", List.of(new NodeConfig.SiteNode("n", address, null)));
-    security =
-        NodeSecurity.loadSecurity(
-            new NodeConfigBuilder("d", new NodeId("s", "n"), Path.of("unused"), List.of(site))
-                .setValue("replicas", 1)
-                .build(),
-            false);
-    listener = HttpListener.start(address, security);
+    server = new LoopbackListener();
+    listener = server.getListener();
     StatusRoutes.addRoutes(listener, () -> false, () -> "");
     StatusRoutes.addActiveRoute(listener, () -> false, "local"::equals);
-    listener.addRoute("GET", "/console/", call -> HttpReply.createText(200, call.uri().getPath()));
+    listener.addRoute(
+        "GET",
+        "/console/",
+        call -> completedFuture(HttpReply.createText(200, call.getTarget().getPath())));
     listener.addRoute(
         "POST",
         "/action",
-        _ -> HttpReply.createText(200, "action " + actionCount.incrementAndGet()));
-  }
-
-  @AfterEach
-  void stopListener() {
-    listener.close();
-    security.close();
+        _ -> completedFuture(HttpReply.createText(200, "action " + actionCount.incrementAndGet())));
   }
 
   @ParameterizedTest
@@ -90,6 +81,33 @@ final class HttpListenerTest {
   void theNodesOwnPageAndOtherClientsCanTriggerAnAction(String headers) throws IOException {
     assertThat(sendRequest("POST /action", headers)).isEqualTo(200);
     assertThat(actionCount).hasValue(1);
+  }
+
+  @Test
+  void refusalsOfTheListenerAndOfARouteAreAudited() throws IOException {
+    listener.addRoute(
+        "GET",
+        "/denied",
+        _ -> {
+          throw new ApiException(Code.PERMISSION_DENIED, "no role");
+        });
+    var records = new ListAppender<ILoggingEvent>();
+    var logger = (Logger) LoggerFactory.getLogger(AuditLog.LOGGER_NAME);
+    records.start();
+    logger.addAppender(records);
+    try {
+      assertThat(sendRequest("POST /action", "Origin: null")).isEqualTo(403);
+      // The log admits 20 refusals per second.
+      while (records.list.size() < 2) {
+        assertThat(sendRequest("GET /denied", "Host: localhost")).isEqualTo(403);
+      }
+    } finally {
+      logger.detachAppender(records);
+    }
+
+    assertThat(records.list)
+        .extracting(record -> record.getKeyValuePairs().getFirst().value)
+        .containsExactly("POST /action", "GET /denied");
   }
 
   /** Uses a socket, because HTTP clients do not let a caller set the Host header. */

@@ -1,5 +1,6 @@
 package dev.anabranch.server.api.rest;
 
+import static dev.anabranch.server.api.rest.JsonTrees.parseJson;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,12 +8,21 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +41,7 @@ final class JsonConversionTest {
     var request = decodeStart(("{\"input\":[" + json + "]}").getBytes(UTF_8));
 
     assertThat(request.getInput().getPayloads(0).getData().toStringUtf8()).isEqualTo(json);
-    assertThat(new String(encoder.encodeResponse(request).body(), UTF_8))
+    assertThat(encoder.encodeResponse(request).body().toStringUtf8())
         .isEqualTo("{\"workflowId\":\"path\",\"input\":[" + json + "]}");
   }
 
@@ -41,6 +51,9 @@ final class JsonConversionTest {
       value = {
         "binary/encrypted | 1",
         "json/plain       | not JSON",
+        "json/plain       | \ufeff1",
+        "json/plain       | \"\t\"",
+        "json/plain       | 1 2",
         "json/protobuf    | {}",
         "json/plain       | {\"_protoMessageType\":\"a\"}",
         "json/plain       | {\"metadata\":{\"encoding\":\"AA==\"},\"data\":\"AA==\"}"
@@ -54,7 +67,7 @@ final class JsonConversionTest {
                 .putMetadata("encoding", ByteString.copyFromUtf8(encoding))
                 .setData(ByteString.copyFromUtf8(data)));
 
-    assertThat(decodeStart(encoder.encodeResponse(request.build()).body()))
+    assertThat(decodeStart(encoder.encodeResponse(request.build()).body().toByteArray()))
         .isEqualTo(request.build());
   }
 
@@ -82,8 +95,91 @@ final class JsonConversionTest {
         Arguments.of("{\"input\":" + "[".repeat(100_000), "Nesting limit"),
         Arguments.of("{\"input\":[" + "0,".repeat(100_000) + "0]}", "more than 20000 payloads"),
         Arguments.of("{\"retryPolicy\":{\"maximumAttempts\":1e999999999}}", "maximumAttempts"),
+        Arguments.of("{\"workflowIdReusePolicy\":\"" + "1".repeat(1 << 20) + "\"}", "no value"),
+        Arguments.of("{\"identity\":\"\\ud800\"}", "Unpaired surrogate"),
         Arguments.of("{\"workflowRunTimeout\":{}}", "Malformed request"),
         Arguments.of("{\"input\":[{\"_protoMessageType\":1}]}", "_protoMessageType"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"2097-25-03T00:00:00Z", "2097-02-30T00:00:00Z", "2097-01-01T00:00:00+99:00"})
+  void invalidDateIsRefused(String date) {
+    byte[] body = ("{\"schedule\":{\"spec\":{\"endTime\":\"" + date + "\"}}}").getBytes(UTF_8);
+    var binding =
+        HttpBinding.listBindings(WorkflowServiceGrpc.getCreateScheduleMethod()).toList().getFirst();
+
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(() -> RequestDecoder.decodeBody(binding.method(), body))
+        .withMessageContaining("endTime is not a valid");
+  }
+
+  @Test
+  void storedDurationBeyondProtobufsRangeIsPrinted() {
+    var message = StartWorkflowExecutionRequest.newBuilder();
+    message.getWorkflowRunTimeoutBuilder().setSeconds(Long.MAX_VALUE);
+
+    assertThat(encoder.encodeResponse(message.build()).body().toStringUtf8())
+        .isEqualTo("{\"workflowRunTimeout\":\"315576000000s\"}");
+  }
+
+  @Test
+  void nestedPayloadIsPrintedWithinAMultipleOfItsSize() {
+    String json = "[".repeat(200) + "0,".repeat(200_000) + "0" + "]".repeat(200);
+    var message = decodeStart(("{\"input\":[" + json + "]}").getBytes(UTF_8));
+    var prettyEncoder = new ResponseEncoder(/* usesShorthand= */ true, /* isPretty= */ true);
+
+    assertThat(prettyEncoder.encodeResponse(message).body())
+        .isEqualTo(encoder.encodeResponse(message).body());
+    assertThat(prettyEncoder.encodeResponse(decodeStart(new byte[0])).body().toStringUtf8())
+        .isEqualTo("{\n  \"workflowId\": \"path\"\n}");
+  }
+
+  @Test
+  void fullFormIsThatOfProtobufsPrinter() throws IOException {
+    var fullFormEncoder = new ResponseEncoder(/* usesShorthand= */ false, /* isPretty= */ false);
+    Random random = new Random(1);
+    var methods = new ArrayList<>(WorkflowServiceGrpc.getServiceDescriptor().getMethods());
+    methods.addAll(AdminServiceGrpc.getServiceDescriptor().getMethods());
+    for (var method : methods) {
+      var prototype = (Message) method.parseResponse(InputStream.nullInputStream());
+      Message message = fillMessage(prototype.newBuilderForType(), random, 6);
+
+      assertThat(parseJson(fullFormEncoder.encodeResponse(message).body().toByteArray()))
+          .isEqualTo(parseJson(JsonFormat.printer().print(message).getBytes(UTF_8)));
+      assertThat(parseJson(ResponseEncoder.encodeWithDefaults(message).body().toByteArray()))
+          .isEqualTo(
+              parseJson(
+                  JsonFormat.printer()
+                      .includingDefaultValueFields()
+                      .print(message)
+                      .getBytes(UTF_8)));
+    }
+  }
+
+  private static Message fillMessage(Message.Builder message, Random random, int depth) {
+    if (message.getDescriptorForType().getFile().getPackage().equals("google.protobuf")) {
+      return message.build();
+    }
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (depth == 0 || random.nextInt(3) == 0) {
+        continue;
+      }
+      Object value =
+          switch (field.getJavaType()) {
+            case INT -> random.nextInt();
+            case LONG -> random.nextLong();
+            case FLOAT -> random.nextBoolean() ? Float.NaN : random.nextFloat();
+            case DOUBLE -> random.nextBoolean() ? Double.NEGATIVE_INFINITY : random.nextDouble();
+            case BOOLEAN -> random.nextBoolean();
+            case STRING -> "<\"\u00e9\n";
+            case BYTE_STRING -> ByteString.copyFromUtf8("???>>");
+            case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown(random.nextInt(9));
+            case MESSAGE -> fillMessage(message.newBuilderForField(field), random, depth - 1);
+          };
+      message.setField(field, field.isRepeated() ? List.of(value) : value);
+    }
+    return message.build();
   }
 
   @Test
