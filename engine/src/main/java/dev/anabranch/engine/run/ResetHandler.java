@@ -1,6 +1,7 @@
 package dev.anabranch.engine.run;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
 import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_UPDATE;
 import static io.temporal.api.enums.v1.ResetReapplyType.RESET_REAPPLY_TYPE_NONE;
@@ -37,9 +38,11 @@ import dev.anabranch.protocol.transition.Lineage;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.SignalBacklog;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.failure.v1.ResetWorkflowFailureInfo;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.WorkflowExecutionUnpausedEventAttributes;
 import io.temporal.api.workflow.v1.PostResetOperation;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import java.util.ArrayList;
@@ -86,6 +89,7 @@ public final class ResetHandler {
           finishEventId, base.events().size());
     }
     int inheritedCount = (int) finishEventId - 1;
+    checkReplayable(base.events().subList(0, inheritedCount));
     List<HistoryEvent> skippedEvents =
         new ArrayList<>(base.events().subList(inheritedCount, base.events().size()));
     skippedEvents.addAll(base.laterEvents());
@@ -116,6 +120,19 @@ public final class ResetHandler {
       UpdateHandler.refuseReinjectedUpdates(decision, previous);
     }
     return decision.getRun().getRunId();
+  }
+
+  /** Release 0.4.0 failed a task without starting it, in a reset to an event of a pause. */
+  private static void checkReplayable(List<HistoryEvent> inheritedEvents) {
+    for (HistoryEvent event : inheritedEvents) {
+      if (event.hasWorkflowTaskFailedEventAttributes()
+          && event.getWorkflowTaskFailedEventAttributes().getStartedEventId() == 0) {
+        throw Errors.createInvalidArgument(
+            "No worker can replay event %1$d, which fails a workflow task that has not started."
+                + " Reset to event %1$d or an earlier one.",
+            event.getEventId());
+      }
+    }
   }
 
   private static SignalBacklog createBacklog(
@@ -292,6 +309,7 @@ public final class ResetHandler {
     for (HistoryEvent event : inheritedEvents) {
       decision.appendRecord(TransitionRecord.newBuilder().setInheritedEvent(event));
     }
+    endInheritedPause(decision, reason);
     if (canScheduleTask && !decision.getRun().hasWorkflowTask()) {
       WorkflowTaskScheduler.scheduleTask(decision);
     }
@@ -319,6 +337,19 @@ public final class ResetHandler {
     return run.getChildrenList();
   }
 
+  private static void endInheritedPause(Decision decision, String reason) {
+    if (decision.getRun().hasPause()) {
+      decision.appendEvent(
+          decision
+              .createEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UNPAUSED)
+              .setWorkerMayIgnore(true)
+              .setWorkflowExecutionUnpausedEventAttributes(
+                  WorkflowExecutionUnpausedEventAttributes.newBuilder()
+                      .setIdentity(Runs.SERVER_IDENTITY)
+                      .setReason(reason)));
+    }
+  }
+
   private static void failInheritedTask(
       Decision decision, List<HistoryEvent> inheritedEvents, String reason) {
     RunState run = decision.getRun();
@@ -329,6 +360,10 @@ public final class ResetHandler {
           inheritedEvents.size() + 1);
     }
     WorkflowTaskHandler.startTask(decision, Runs.SERVER_IDENTITY, "", /* fromStickyQueue= */ false);
+    checkState(
+        Runs.hasStartedTask(decision.getRun()),
+        "The inherited workflow task of run %s has not started",
+        run.getRunId());
     var attributes =
         WorkflowTaskFailures.createServerAttributes(WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW)
             .setFailure(

@@ -75,6 +75,10 @@ class FoldPropertyTest {
       if (history.get(index - 1).hasWorkflowTaskStartedEventAttributes()) {
         assertThat(event.getEventType()).isIn(TASK_OUTCOMES);
       }
+      if (event.hasWorkflowTaskCompletedEventAttributes()
+          || event.hasWorkflowTaskFailedEventAttributes()) {
+        assertThat(history.get(index - 1).hasWorkflowTaskStartedEventAttributes()).isTrue();
+      }
       if (event.hasActivityTaskCompletedEventAttributes()) {
         var completed = event.getActivityTaskCompletedEventAttributes();
         HistoryEvent started = history.get((int) completed.getStartedEventId() - 1);
