@@ -24,6 +24,7 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.ScheduleInfo;
@@ -33,6 +34,8 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** When a schedule learns how its workflow has ended, and what it does until then. */
 final class ScheduledOutcomeTest {
@@ -124,6 +127,33 @@ final class ScheduledOutcomeTest {
         .map(action -> Timestamps.between(action.getScheduleTime(), action.getActualTime()))
         .allSatisfy(delay -> assertThat(delay.getSeconds()).isLessThanOrEqualTo(10));
     assertThat(info.getMissedCatchupWindow()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "SCHEDULE_OVERLAP_POLICY_BUFFER_ALL",
+        "SCHEDULE_OVERLAP_POLICY_BUFFER_ONE",
+        "SCHEDULE_OVERLAP_POLICY_CANCEL_OTHER"
+      })
+  void actionThatItsPolicyHasBufferedStartsAfterTheCatchUpWindow(ScheduleOverlapPolicy policy) {
+    Scenario scenario = Scenario.start(OPTIONS);
+    ScenarioClient east = scenario.getSite("east").getClient();
+    Schedule.Builder schedule = createDefinition(scenario, policy);
+    schedule.getPoliciesBuilder().setCatchupWindow(Durations.fromSeconds(10));
+    long nowMillis = scenario.getNodes().getFirst().getMachine().getClock().getWallClockMillis();
+    schedule.getSpecBuilder().setEndTime(Timestamps.fromMillis(nowMillis + 8_000));
+    setScript(scenario, schedule);
+    createSchedule(scenario, schedule);
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(describeSchedule(east).getInfo().getActionCount()).isOne();
+
+    scenario.getSite("east").startWorker();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    ScheduleInfo info = describeSchedule(east).getInfo();
+    assertThat(info.getMissedCatchupWindow()).isZero();
+    assertThat(info.getActionCount()).isGreaterThan(1);
   }
 
   private static Command.Builder createCompletion(int resultBytes) {

@@ -149,6 +149,21 @@ final class ScheduleActions {
         .anyMatch(action -> action.getOverlapPolicy() == policy && canStart(schedule, action));
   }
 
+  /**
+   * Returns whether the catch-up window limits the start of {@code action}. It does not limit the
+   * wait in the buffer that an overlap policy requires.
+   *
+   * @param earlierActions the content of the buffer before the current step
+   */
+  static boolean canExpire(ScheduledAction action, List<ScheduledAction> earlierActions) {
+    ScheduleOverlapPolicy policy = action.getOverlapPolicy();
+    boolean canWait =
+        policy == SCHEDULE_OVERLAP_POLICY_BUFFER_ALL
+            || policy == SCHEDULE_OVERLAP_POLICY_BUFFER_ONE
+            || stopsOtherWorkflow(policy);
+    return action.getManualRequestId().isEmpty() && !(canWait && earlierActions.contains(action));
+  }
+
   private static boolean stopsOtherWorkflow(ScheduleOverlapPolicy policy) {
     return policy == SCHEDULE_OVERLAP_POLICY_CANCEL_OTHER
         || policy == SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;

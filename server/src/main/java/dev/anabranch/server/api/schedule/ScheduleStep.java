@@ -23,6 +23,7 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -102,16 +103,23 @@ record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) impl
     Orphans.terminateOrphans(decision, _ -> true);
     // A repeated start must not wait for the confirmation of later times.
     boolean isNew = schedule.getProgress().getStartingActionsCount() == 0;
+    List<ScheduledAction> expiringActions = new ArrayList<>();
     if (isNew) {
+      List<ScheduledAction> earlierActions =
+          List.copyOf(schedule.getProgress().getBufferedActionsList());
       schedule.bufferDueActions(decision.getTimeMillis());
       ScheduleActions.selectStarts(schedule);
       for (ScheduledAction.Builder action :
           schedule.getProgress().getStartingActionsBuilderList()) {
+        boolean canExpire = ScheduleActions.canExpire(action.build(), earlierActions);
         recordInitiation(decision, schedule, action);
+        if (canExpire) {
+          expiringActions.add(action.build());
+        }
       }
     }
     schedule.saveSchedule(decision);
-    return new Plan(decision.getState(), isNew);
+    return new Plan(decision.getState(), expiringActions);
   }
 
   /**
@@ -162,8 +170,7 @@ record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) impl
   /** Completes with empty if a later step must repeat the start. The others are recorded. */
   private CompletableFuture<Optional<ActionResult>> tryStart(
       ScheduledWorkflows workflows, ScheduledAction action, Plan planned) {
-    if (planned.isNew()
-        && action.getManualRequestId().isEmpty()
+    if (planned.expiringActions().contains(action)
         && !workflows
             .schedule()
             .isInCatchUpWindow(action.getDueTimeMillis(), clock.getWallClockMillis())) {
@@ -228,8 +235,11 @@ record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) impl
     return completedFuture(true);
   }
 
-  /** {@code isNew} is true if no earlier step can have started the actions in {@code state}. */
-  private record Plan(WorkflowState state, boolean isNew) {}
+  /**
+   * {@code expiringActions} are the starting actions to which the catch-up window applies. It has
+   * none that an earlier step can have started.
+   */
+  private record Plan(WorkflowState state, List<ScheduledAction> expiringActions) {}
 
   /**
    * The end of a starting action.
