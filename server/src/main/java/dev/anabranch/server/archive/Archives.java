@@ -6,7 +6,6 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.server.objectstore.ObjectStore;
 import dev.anabranch.server.objectstore.ObjectStoreUrl;
 import dev.anabranch.server.objectstore.ObjectStores;
 import io.micrometer.core.instrument.Counter;
@@ -64,25 +63,27 @@ public final class Archives {
    * batches.
    */
   public CompletableFuture<Void> checkStore(ObjectStoreUrl url, String namespaceId) {
-    return CompletableFuture.runAsync(
-        () -> {
-          ObjectStore store = stores.openStore(url);
-          String key = BatchLog.getMarkerKey(namespaceId);
-          ByteString content = ByteString.copyFromUtf8(Manifest.FORMAT_VERSION + "\n");
-          boolean isOverwritten;
-          try {
-            store.createObject(key, content);
-            isOverwritten = store.createObject(key, content);
-            store.listNames(namespaceId);
-          } catch (ApiException failure) {
-            throw Errors.createFailedPrecondition("%s", failure.getMessage());
-          }
-          if (isOverwritten) {
-            throw Errors.createFailedPrecondition(
-                "The store of %s ignores If-None-Match, which the archive needs.", url);
-          }
-        },
-        stores.getExecutor());
+    return stores
+        .callStore(
+            url,
+            store -> {
+              String key = BatchLog.getMarkerKey(namespaceId);
+              ByteString content = ByteString.copyFromUtf8(Manifest.FORMAT_VERSION + "\n");
+              boolean isOverwritten;
+              try {
+                store.createObject(key, content);
+                isOverwritten = store.createObject(key, content);
+                store.listNames(namespaceId);
+              } catch (ApiException failure) {
+                throw Errors.createFailedPrecondition("%s", failure.getMessage());
+              }
+              if (isOverwritten) {
+                throw Errors.createFailedPrecondition(
+                    "The store of %s ignores If-None-Match, which the archive needs.", url);
+              }
+              return true;
+            })
+        .thenRun(() -> {});
   }
 
   public Duration getInterval() {

@@ -1,10 +1,7 @@
 package dev.anabranch.server.archive;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.server.objectstore.ObjectStore;
 import dev.anabranch.server.objectstore.ObjectStoreUrl;
 import dev.anabranch.server.objectstore.ObjectStores;
 import io.micrometer.core.instrument.Counter;
@@ -41,14 +38,13 @@ public final class PartitionArchive {
 
   /** Runs the blocking {@code task}. The future completes on its thread. */
   public <T> CompletableFuture<T> runTask(BiFunction<BatchLog, BatchIndex, T> task) {
-    return supplyAsync(
-        () -> {
-          ObjectStore store = stores.openStore(ObjectStoreUrl.parseUrl(url));
+    return stores.callStore(
+        ObjectStoreUrl.parseUrl(url),
+        store -> {
           BatchLog log = new BatchLog(store, namespaceId, partitionIndex, damageCounter);
           return task.apply(
               log, new BatchIndex(store, namespaceId + "/index/" + partitionIndex, log));
-        },
-        stores.getExecutor());
+        });
   }
 
   /** An empty {@code runId} selects all runs of the workflow. */

@@ -5,11 +5,18 @@ import dev.anabranch.server.config.NodeConfig;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The stores of a server process. The S3 client is loaded by the first use of a bucket. */
 public final class SystemObjectStores implements ObjectStores {
+  static final int THREAD_COUNT = 64;
+  static final int MAX_WAITING_CALL_COUNT = 10_000;
+
   private final NodeConfig.S3 config;
+  private final Map<ObjectStoreUrl, Executor> executorsByUrl = new ConcurrentHashMap<>();
   private final Map<ObjectStoreUrl, ObjectStore> storesByUrl = new ConcurrentHashMap<>();
   private @Nullable S3Connection connection;
 
@@ -24,8 +31,22 @@ public final class SystemObjectStores implements ObjectStores {
   }
 
   @Override
-  public Executor getExecutor() {
-    return task -> Thread.ofVirtual().name("object-store").start(task);
+  public Executor getExecutor(ObjectStoreUrl url) {
+    return executorsByUrl.computeIfAbsent(url, _ -> createExecutor());
+  }
+
+  /** A file operation of a virtual thread would block its carrier, which other stores need. */
+  private static Executor createExecutor() {
+    var executor =
+        new ThreadPoolExecutor(
+            THREAD_COUNT,
+            THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(MAX_WAITING_CALL_COUNT),
+            Thread.ofPlatform().name("object-store-", 0).daemon().factory());
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
   }
 
   private synchronized ObjectStore openBucket(ObjectStoreUrl url) {

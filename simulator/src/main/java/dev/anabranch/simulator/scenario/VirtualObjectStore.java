@@ -55,7 +55,7 @@ public final class VirtualObjectStore {
       }
 
       @Override
-      public Executor getExecutor() {
+      public Executor getExecutor(ObjectStoreUrl url) {
         return task ->
             runtime
                 .getControlLoop()

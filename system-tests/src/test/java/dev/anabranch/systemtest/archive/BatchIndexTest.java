@@ -30,7 +30,7 @@ class BatchIndexTest {
             }
 
             @Override
-            public Executor getExecutor() {
+            public Executor getExecutor(ObjectStoreUrl url) {
               return Runnable::run;
             }
           },

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -65,6 +66,11 @@ public final class TcpPeerNetwork implements PeerNetwork {
   private final Handshake handshake;
   private final PeerLoops loops;
   private final Executor handshakeExecutor;
+
+  /** A blocked lookup would keep the carrier of a virtual thread from the dials of other peers. */
+  private final Executor resolverExecutor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-dial-", 0).daemon().factory());
+
   private final ChannelGroup channels =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
   private final Map<NodeId, String> learnedAddresses = new ConcurrentHashMap<>();
@@ -206,7 +212,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
     EventLoop loop = loops.selectDialingLoop(link.getTrafficClass(), link.getStripeIndex());
     PeerConnection connection = new PeerConnection(loop, link.getTrafficClass(), this, link);
     // Name resolution blocks, so it runs neither on the sender's loop nor on Netty's.
-    Thread.startVirtualThread(
+    resolverExecutor.execute(
         () -> {
           SocketAddress resolved = resolveAddress(address);
           if (!loop.isShuttingDown()) {
