@@ -74,6 +74,7 @@ public final class DirectoryClient {
   private final GroupRouter router;
   private final DirectoryCache cache;
   private final String localSite;
+  private final ClientCommandQueue clientCommands;
 
   public DirectoryClient(
       EventLoop controlLoop, GroupRouter router, DirectoryCache cache, String localSite) {
@@ -81,6 +82,7 @@ public final class DirectoryClient {
     this.router = router;
     this.cache = cache;
     this.localSite = localSite;
+    this.clientCommands = new ClientCommandQueue(controlLoop);
   }
 
   /**
@@ -153,6 +155,25 @@ public final class DirectoryClient {
   public CompletableFuture<DirectorySnapshot> executeCommand(
       DirectoryCommand.Builder command, Supplier<Duration> remainingTime) {
     return retryAndStore(remainingTime, () -> sendCommand(command, remainingTime.get()));
+  }
+
+  /**
+   * Like {@link #executeCommand}, for a call of which clients can make any number. It waits for the
+   * namespace's earlier commands of its kind, or fails with {@code RESOURCE_EXHAUSTED}.
+   */
+  public CompletableFuture<DirectorySnapshot> executeClientCommand(
+      String namespaceId, DirectoryCommand.Builder command, Supplier<Duration> remainingTime) {
+    return clientCommands.runCommand(
+        namespaceId, command.build(), remainingTime, () -> executeCommand(command, remainingTime));
+  }
+
+  /** Updates this node's directory for a client, within the bounds of client commands. */
+  public CompletableFuture<DirectorySnapshot> refreshDirectory(Duration timeout) {
+    return clientCommands.runCommand(
+        /* namespaceId= */ "",
+        DirectoryCommand.getDefaultInstance(),
+        () -> timeout,
+        () -> sendCommand(DirectoryCommand.newBuilder(), timeout));
   }
 
   private CompletableFuture<DirectorySnapshot> retryAndStore(

@@ -58,9 +58,7 @@ final class NamespaceOperations {
     if (name.isEmpty() || directory.findByName(name) != null) {
       return CompletableFuture.completedFuture(directory.getByName(name));
     }
-    return client
-        .sendCommand(DirectoryCommand.newBuilder(), REFRESH_TIMEOUT)
-        .handle((_, _) -> directory.getByName(name));
+    return client.refreshDirectory(REFRESH_TIMEOUT).handle((_, _) -> directory.getByName(name));
   }
 
   /** Returns the record after a linearizable read, for a change that depends on it. */
@@ -188,7 +186,7 @@ final class NamespaceOperations {
   CompletableFuture<NamespaceRecord> changeNamespace(
       String namespaceId, DirectoryCommand.Builder command, CallContext context) {
     return client
-        .executeCommand(command, context::getReplyTime)
+        .executeClientCommand(namespaceId, command, context::getReplyTime)
         .thenApply(snapshot -> Objects.requireNonNull(snapshot.findById(namespaceId)));
   }
 }

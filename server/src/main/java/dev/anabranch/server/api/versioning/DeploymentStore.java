@@ -52,7 +52,7 @@ record DeploymentStore(NamespaceDirectory directory, DirectoryClient client) {
       DirectoryCommand.Builder command,
       Supplier<Duration> remainingTime) {
     return client
-        .executeCommand(command, remainingTime)
+        .executeClientCommand(namespace.getId(), command, remainingTime)
         .thenApply(
             snapshot -> {
               NamespaceRecord latest = snapshot.findById(namespace.getId());

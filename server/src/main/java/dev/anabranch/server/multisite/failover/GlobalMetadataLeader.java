@@ -36,6 +36,7 @@ final class GlobalMetadataLeader implements GroupLeader {
   private final EpochEditor epochEditor;
   private final FailoverRequests failoverRequests;
   private final SettingsEnforcer settingsEnforcer;
+  private final RecordPacer pacer;
 
   private GlobalMetadataLeader(
       FailoverContext context, LeaderSession session, DirectoryStore store) {
@@ -47,6 +48,7 @@ final class GlobalMetadataLeader implements GroupLeader {
     ReplicationProbe probe = new ReplicationProbe(context);
     writer = new DirectoryWriter(context, session, store);
     namespaceEditor = new NamespaceEditor(sites);
+    pacer = new RecordPacer(context.runtime().getClock());
     settingsEnforcer =
         new SettingsEnforcer(context.runtime().getControlLoop(), session, monitor, probe);
     siteEditor = new SiteEditor(context.runtime().getClock(), sites, failoverEditor, monitor);
@@ -145,7 +147,8 @@ final class GlobalMetadataLeader implements GroupLeader {
           stageChange(
               change -> namespaceEditor.createNamespace(change, command.getCreateNamespace()));
       case UPDATE_NAMESPACE ->
-          stageChange(
+          stagePacedChange(
+              command.getUpdateNamespace().getNamespaceId(),
               change ->
                   namespaceEditor.updateNamespace(
                       change,
@@ -180,7 +183,8 @@ final class GlobalMetadataLeader implements GroupLeader {
               change ->
                   SurvivorDeclarations.commitDeclaration(change, command.getCommitDeclaration()));
       case CHANGE_WORKER_DEPLOYMENT ->
-          stageChange(
+          stagePacedChange(
+              command.getChangeWorkerDeployment().getNamespaceId(),
               change ->
                   WorkerDeploymentEditor.applyCommand(
                       change,
@@ -192,7 +196,8 @@ final class GlobalMetadataLeader implements GroupLeader {
                   SiteDrains.applyCommand(
                       change, command.getDrainSite(), context.topology().getSites()));
       case UPDATE_TASK_QUEUE ->
-          stageChange(
+          stagePacedChange(
+              command.getUpdateTaskQueue().getNamespaceId(),
               change ->
                   TaskQueueEditor.applyCommand(
                       change,
@@ -203,6 +208,19 @@ final class GlobalMetadataLeader implements GroupLeader {
         yield CompletableFuture.completedFuture(true);
       }
     };
+  }
+
+  private CompletableFuture<?> stagePacedChange(
+      String namespaceId, Consumer<DirectoryChange> editor) {
+    pacer.checkChange(namespaceId);
+    return stageChange(
+        editor.andThen(
+            change -> {
+              if (!change.isEmpty()) {
+                pacer.recordChange(
+                    namespaceId, change.getNamespace(namespaceId).getSerializedSize());
+              }
+            }));
   }
 
   private CompletableFuture<?> stageChange(Consumer<DirectoryChange> editor) {
