@@ -61,6 +61,10 @@ final class FairHints {
   private static final class Lane {
     final NavigableMap<TaskHint, Long> offerNanosByHint = new TreeMap<>(TaskHints.ORDER);
     double turnTime;
+
+    /** The distance of turnTime from the lane's previous turn. */
+    double stride;
+
     long sequence;
   }
 
@@ -117,8 +121,35 @@ final class FairHints {
     }
   }
 
-  /** Also trims the lanes that have grown beyond their share. */
-  void removeExpiredHints(long nowNanos) {
+  /** Moves the next turn of each lane whose weight has changed, and unblocks all lanes. */
+  void updateWeights() {
+    for (Level level : levelsByPriority.values()) {
+      for (Lane lane : level.lanesByKey.values()) {
+        double stride = getStride(lane.offerNanosByHint.firstKey());
+        if (stride != lane.stride) {
+          level.turns.remove(lane);
+          lane.turnTime += stride - lane.stride;
+          lane.stride = stride;
+        }
+        unblockLane(level, lane);
+      }
+    }
+  }
+
+  void removeHint(TaskHint hint) {
+    Level level = levelsByPriority.get(hint.getPriority());
+    Lane lane = level == null ? null : level.lanesByKey.get(hint.getFairnessKey());
+    if (level != null && lane != null && lane.offerNanosByHint.remove(hint) != null) {
+      hintCount--;
+      if (lane.offerNanosByHint.isEmpty()) {
+        removeLane(level, lane, hint);
+      }
+    }
+  }
+
+  /** Also trims the lanes that have grown beyond their share. Returns whether it removed a hint. */
+  boolean removeExpiredHints(long nowNanos) {
+    int previousCount = hintCount;
     removeFromLanes(
         lane -> {
           Duration lifetime =
@@ -128,6 +159,7 @@ final class FairHints {
           lane.offerNanosByHint.values().removeIf(nanos -> nowNanos - nanos > lifetime.toNanos());
           trimLane(lane);
         });
+    return hintCount < previousCount;
   }
 
   /** Removes and returns the hints that match {@code filter}. */
@@ -162,7 +194,8 @@ final class FairHints {
       lane = new Lane();
       level.lanesByKey.put(hint.getFairnessKey(), lane);
       laneCount++;
-      scheduleTurn(level, lane, level.virtualTime + getStride(hint));
+      lane.stride = getStride(hint);
+      scheduleTurn(level, lane, level.virtualTime + lane.stride);
     }
     if (restoresTurn) {
       level.turns.remove(lane);
@@ -179,10 +212,16 @@ final class FairHints {
     hintCount--;
     level.virtualTime = Math.max(level.virtualTime, lane.turnTime);
     if (!lane.offerNanosByHint.isEmpty()) {
-      scheduleTurn(level, lane, lane.turnTime + getStride(lane.offerNanosByHint.firstKey()));
+      lane.stride = getStride(lane.offerNanosByHint.firstKey());
+      scheduleTurn(level, lane, lane.turnTime + lane.stride);
       return;
     }
+    removeLane(level, lane, hint);
+  }
+
+  private void removeLane(Level level, Lane lane, TaskHint hint) {
     laneCount--;
+    level.turns.remove(lane);
     level.lanesByKey.remove(hint.getFairnessKey());
     if (level.lanesByKey.isEmpty()) {
       levelsByPriority.remove(hint.getPriority());

@@ -57,6 +57,9 @@ final class RendezvousQueue {
   private boolean isRefillScheduled;
   private boolean isAnnouncing;
 
+  /** A leader with many lanes does not renew all offers, so the tasks of these can still wait. */
+  private boolean hasExpiredHints;
+
   /** True from an announcement that found no worker until a fetch or the end of announcements. */
   private boolean isAbandoned;
 
@@ -78,6 +81,7 @@ final class RendezvousQueue {
     offer.getObsoleteHintsList().forEach(this::refundHint);
     offer.getReturnedHintsList().forEach(this::refundHint);
     returnHints(offer.getReturnedHintsList());
+    offer.getWithdrawnHintsList().forEach(hints::removeHint);
     long nowNanos = context.getNowNanos();
     offer.getHintsList().forEach(hint -> hints.addHint(hint, nowNanos));
     if (isAbandoned
@@ -97,6 +101,10 @@ final class RendezvousQueue {
     int unfilledCount = request.getIdlePollCount() - batch.getHintsCount();
     if (unfilledCount > 0) {
       idleNodes.put(node, new IdleNode(unfilledCount));
+      if (hasExpiredHints) {
+        hasExpiredHints = false;
+        context.sendToSite(MatchingMethods.REPORT_FIRST_POLL, key.toProto());
+      }
       assignTasks();
     } else {
       idleNodes.remove(node);
@@ -133,7 +141,7 @@ final class RendezvousQueue {
       if (limiter != null) {
         limiter.updateSettings(settings);
       }
-      hints.unblockAllKeys();
+      hints.updateWeights();
     }
   }
 
@@ -162,7 +170,17 @@ final class RendezvousQueue {
     rateLimit = TokenBucket.updateRate(rateLimit, rate, context.getNowNanos());
   }
 
+  /** A former rendezvous node would add its own tokens to those of the current one. */
+  private void forwardMeteredHints() {
+    if ((limiter != null || (rateLimit != null && rendezvousCount == 1))
+        && !hints.isEmpty()
+        && !context.selector().getPrimaryNode(key).equals(context.topology().getLocalNode())) {
+      context.selector().offerTasks(key, hints.removeHints(_ -> true), 0);
+    }
+  }
+
   private TaskBatch takeBatch(int maxCount) {
+    forwardMeteredHints();
     TaskBatch.Builder batch = TaskBatch.newBuilder().setQueue(key.toProto());
     while (batch.getHintsCount() < Math.min(maxCount, MAX_BATCH_SIZE) && !hints.isEmpty()) {
       TaskHint hint = takeHint();
@@ -267,7 +285,7 @@ final class RendezvousQueue {
 
   /** Tells every node of the site that tasks wait here, and repeats that while they do. */
   private void announceTasks(Duration interval) {
-    hints.removeExpiredHints(context.getNowNanos());
+    hasExpiredHints |= hints.removeExpiredHints(context.getNowNanos());
     isAnnouncing = !hints.isEmpty();
     if (!isAnnouncing) {
       isAbandoned = false;

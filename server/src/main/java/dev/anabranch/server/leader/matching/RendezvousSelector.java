@@ -64,6 +64,13 @@ final class RendezvousSelector {
     transport.send(target, MatchingMethods.OFFER_TASKS, offer);
   }
 
+  /** The further rendezvous nodes of a hot queue keep {@code hints} until they expire. */
+  void withdrawTasks(QueueKey queue, List<TaskHint> hints) {
+    TaskOffer offer =
+        TaskOffer.newBuilder().setQueue(queue.toProto()).addAllWithdrawnHints(hints).build();
+    transport.send(getPrimaryNode(queue), MatchingMethods.OFFER_TASKS, offer);
+  }
+
   /** Limits and the shares of fairness keys hold for the whole site. */
   private boolean needsOneNode(QueueKey queue, List<TaskHint> hints) {
     return hints.stream().anyMatch(hint -> !hint.getFairnessKey().isEmpty())

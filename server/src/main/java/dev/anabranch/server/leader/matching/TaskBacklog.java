@@ -4,13 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.DispatchableTasks;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.TaskChanges;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import dev.anabranch.server.namespace.NamespaceDirectory;
@@ -21,6 +26,7 @@ import dev.anabranch.server.partition.context.StateChange;
 import dev.anabranch.server.partition.metrics.TaskQueueMetrics;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.micrometer.core.instrument.Counter;
+import io.temporal.api.enums.v1.TaskQueueType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -121,6 +127,7 @@ public final class TaskBacklog implements StateListener {
       deleteEarlierRow(row, writer, changedQueues);
       changeWindow(row, changedQueues, queue -> queue.removeRow(row.key()));
     }
+    withdrawOffers(change, tasks.removedTasks());
     for (DispatchableTask task : tasks.addedTasks()) {
       addRow(BacklogRow.forTask(change.key(), task), writer, changedQueues);
     }
@@ -149,6 +156,35 @@ public final class TaskBacklog implements StateListener {
   /** Replaces the counts of waiting tasks with those of the stored rows. */
   public void recountRows() {
     counter.restartCount();
+  }
+
+  /**
+   * An offer with a fairness key lasts for minutes, unless a start uses it up. Other offers expire
+   * soon, and their failed starts tell workers that a backlog has ended.
+   */
+  private void withdrawOffers(StateChange change, List<DispatchableTask> removedTasks) {
+    String namespaceId = change.key().namespaceId();
+    if (removedTasks.isEmpty() || !scansByActiveNamespace.containsKey(namespaceId)) {
+      return;
+    }
+    ListMultimap<QueueKey, TaskHint> hints = createHintMap();
+    for (DispatchableTask task : removedTasks) {
+      boolean isLongLived =
+          task.stickyQueue().isEmpty() && !task.priority().getFairnessKey().isEmpty();
+      if (isLongLived && !hasStarted(change.after().getRun(), task)) {
+        BacklogRow row = BacklogRow.forTask(change.key(), task);
+        hints.put(getRoute(row).target(), row.hint());
+      }
+    }
+    Multimaps.asMap(hints).forEach(context.selector()::withdrawTasks);
+  }
+
+  private static boolean hasStarted(RunState run, DispatchableTask task) {
+    if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW) {
+      return Runs.hasStartedTask(run);
+    }
+    PendingActivity activity = Activities.findActivity(run, task.scheduledEventId());
+    return activity != null && Activities.isRunning(activity);
   }
 
   private void addRow(BacklogRow row, KeyValueWriter writer, Set<BacklogRoute> changedQueues) {

@@ -235,13 +235,14 @@ final class TaskStarter {
         : completedFuture(StartedTasks.NONE);
   }
 
-  /** A hint of an earlier run can have another fairness key, under which its permit is counted. */
+  /**
+   * A hint of an earlier run can have another fairness key, under which the limits have counted it.
+   */
   private boolean matchesPermit(WorkflowTransaction update, DispatchableTask task, TaskHint hint) {
     QueueKey queue = QueueKey.forTask(update.getKey().namespaceId(), task);
     return !queue.isActivityQueue()
         || (slots.acceptsHint(queue, hint, update.getDecision().getFailoverVersion())
-            && (hint.getPermitId() == 0
-                || hint.getFairnessKey().isEmpty()
+            && (!matcher.hasLimit(queue)
                 || hint.getFairnessKey().equals(task.priority().getFairnessKey())));
   }
 
