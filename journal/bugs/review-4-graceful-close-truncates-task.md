@@ -14,3 +14,5 @@
 - **Cost.** One round trip per close. A paused or unreachable worker delays a SIGTERM until the shutdown timeout, after the handover.
 - **Why it was missed.** The simulator has no sockets, and on loopback the kernel delivers a response before the close.
 - **Remains.** A connection that fails, or whose client is silent for 70 s, loses the task in transit until its timeout.
+- **Real workers.** Go, Java, Python and TypeScript workers each got a task of 1.5 MB on a link of 1.6 Mbit/s, and the node a SIGTERM 1 s later. Release 0.4.0 lost all four tasks. With
+  the fix all four ran, and the node exited after 6.8 s.

@@ -32,6 +32,11 @@ public interface NodeRuntime {
 
   MeterRegistry getMeterRegistry();
 
+  /** Returns the heap size from which limits derive. A simulated node has the smallest one. */
+  default long getHeapBytes() {
+    return 1L << 30;
+  }
+
   /** Returns the recent busy share, from 0 to 1, of the processors or of the busiest thread. */
   double getUtilization();
 

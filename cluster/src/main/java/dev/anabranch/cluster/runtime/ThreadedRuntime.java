@@ -103,6 +103,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
+  public long getHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
   public NodeClock getClock() {
     return clock;
   }

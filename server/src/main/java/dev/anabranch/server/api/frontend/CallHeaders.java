@@ -40,6 +40,11 @@ public record CallHeaders(
     };
   }
 
+  /** Returns the size of the values, which a waiting call retains. */
+  int getByteCount() {
+    return clientName.length() + authorization.length();
+  }
+
   public CallHeaders withoutRedirection() {
     return new CallHeaders(clientName, false, authorization, followsNextRunId);
   }

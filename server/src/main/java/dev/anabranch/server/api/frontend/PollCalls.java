@@ -157,7 +157,7 @@ final class PollCalls {
   }
 
   private CompletableFuture<ByteString> holdPoll(PollRequest request, CallContext context) {
-    Poll poll = matcher.addPoll(request);
+    Poll poll = matcher.addPoll(request, context.getHeaders().getByteCount());
     context.addCancellationListener(poll::cancelPoll);
     return poll.getResult()
         .thenApply(

@@ -50,12 +50,17 @@ public final class Matcher {
   private static final int MAX_POLL_COUNT = 250_000;
   private static final int MAX_QUEUE_COUNT = 250_000;
 
+  /** The objects of a poll and of its call. */
+  private static final int POLL_OVERHEAD_BYTES = 1_200;
+
   private final MatchingContext context;
   private final LeaderClient leaderClient;
   private final Rendezvous rendezvous;
   private final BacklogWaits backlogWaits;
   private final RateLimitNotices rateLimitNotices;
   private final QueueStatistics statistics;
+  private final PollMemory pollMemory;
+  private final PollMemory queueMemory;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final List<Consumer<QueueKey>> firstPollListeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger pollCount = new AtomicInteger();
@@ -83,6 +88,8 @@ public final class Matcher {
             new BacklogPacer(runtime.getClock(), runtime.getDataLoops().size()));
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
     leaderClient = new LeaderClient(context, backlogWaits);
+    pollMemory = new PollMemory("open polls", runtime.getHeapBytes() / 8);
+    queueMemory = new PollMemory("polled task queues", runtime.getHeapBytes() / 8);
     rendezvous = new Rendezvous(context);
     rateLimitNotices = new RateLimitNotices(context);
     statistics = new QueueStatistics(runtime.getClock(), context.backlogPacer());
@@ -101,16 +108,23 @@ public final class Matcher {
     runtime.getMeterRegistry().gauge("anabranch.matching.backlog", offeredTaskCount);
   }
 
-  /** Holds a poll on this node until a task is started for it or it expires. */
-  public Poll addPoll(PollRequest request) {
+  /**
+   * Holds a poll on this node until a task is started for it or it expires. Its call retains {@code
+   * headerBytes}.
+   */
+  public Poll addPoll(PollRequest request, int headerBytes) {
     Errors.requireBelowLimit("open polls on this node", pollCount.get(), MAX_POLL_COUNT);
-    rateLimitNotices.recordPoll(request);
+    PollMemory.Account account = pollMemory.getAccount(request.queue().namespaceId());
+    account.requireCapacity();
     PollQueue queue;
     Poll poll;
     do {
       queue = queues.computeIfAbsent(request.queue(), this::createQueue);
       poll = queue.addPoll(request);
     } while (poll == null);
+    rateLimitNotices.recordPoll(request);
+    int byteCount = POLL_OVERHEAD_BYTES + headerBytes + request.estimateTextBytes();
+    account.addBytes(byteCount);
     long nowMillis = context.runtime().getClock().getWallClockMillis();
     if (queue.getRecentPollers().recordPoll(request, nowMillis)
         && request.normalQueueName().equals(request.queue().name())) {
@@ -121,6 +135,7 @@ public final class Matcher {
         poll.getResult(),
         task -> {
           pollCount.decrementAndGet();
+          account.addBytes(-byteCount);
           if (StartedTasks.isWorkflowOrActivityTask(task)) {
             statistics.recordDispatch(request.queue(), StartedTasks.getPriority(task));
           }
@@ -272,7 +287,9 @@ public final class Matcher {
 
   private PollQueue createQueue(QueueKey key) {
     Errors.requireBelowLimit("polled task queues on this node", queues.size(), MAX_QUEUE_COUNT);
-    return new PollQueue(context, leaderClient, key, queue -> queues.remove(key, queue));
+    PollMemory.Account account = queueMemory.getAccount(key.namespaceId());
+    account.requireCapacity();
+    return new PollQueue(context, leaderClient, key, account, queue -> queues.remove(key, queue));
   }
 
   private CompletableFuture<AssignTasksResponse> assignTasks(NodeId source, TaskBatch batch) {

@@ -58,7 +58,7 @@ final class PollQueue {
   private final Consumer<PollQueue> removalListener;
 
   private final PollSet polls = new PollSet();
-  private final RecentPollers recentPollers = new RecentPollers();
+  private final RecentPollers recentPollers;
   private final FetchedHints fetchedHints = new FetchedHints();
   private final UndeliveredTasks undeliveredTasks = new UndeliveredTasks();
 
@@ -83,12 +83,14 @@ final class PollQueue {
       MatchingContext context,
       LeaderClient leaderClient,
       QueueKey key,
+      PollMemory.Account account,
       Consumer<PollQueue> removalListener) {
     this.context = context;
     this.leaderClient = leaderClient;
     this.key = key;
     this.queueId = key.toProto();
     this.removalListener = removalListener;
+    this.recentPollers = new RecentPollers(key, account);
     sources.add(context.selector().getPrimaryNode(key));
   }
 
@@ -487,6 +489,7 @@ final class PollQueue {
       scheduleTimer(removalNanos);
     } else {
       isRemoved = true;
+      recentPollers.releaseMemory();
       removalListener.accept(this);
     }
   }

@@ -26,6 +26,14 @@ public record PollRequest(
   /** The rate that stands for no limit in Temporal's API. */
   public static final double UNLIMITED_TASKS_PER_SECOND = 100_000;
 
+  int estimateTextBytes() {
+    return PollMemory.estimateBytes(queue.name())
+        + PollMemory.estimateBytes(normalQueueName)
+        + PollMemory.estimateBytes(versionId)
+        + PollMemory.estimateBytes(identity)
+        + PollMemory.estimateBytes(cacheKey);
+  }
+
   boolean isFromSameWorker(PollRequest other) {
     return identity.equals(other.identity)
         && versionId.equals(other.versionId)

@@ -1,18 +1,26 @@
 package dev.anabranch.server.leader.matching;
 
 import com.google.protobuf.util.Timestamps;
-import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.engine.versioning.VersionIds;
 import io.temporal.api.taskqueue.v1.PollerInfo;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
-/** The workers that have most recently polled one queue on this node. Thread-safe. */
+/**
+ * The workers that have most recently polled one queue on this node. It charges their memory and
+ * that of the queue. Thread-safe.
+ */
 final class RecentPollers {
   private static final int MAX_POLLER_COUNT = 1_000;
 
-  private final SequencedMap<String, LastPoll> pollsByIdentity =
-      BoundedMap.createFifoMap(MAX_POLLER_COUNT);
+  private static final int QUEUE_OVERHEAD_BYTES = 1_400;
+  private static final int POLLER_OVERHEAD_BYTES = 160;
+
+  private final PollMemory.Account account;
+  private final SequencedMap<String, LastPoll> pollsByIdentity = new LinkedHashMap<>();
+  private long chargedBytes;
 
   /**
    * The normal queue of the last poll. Empty before the first poll, or if the worker named none.
@@ -21,20 +29,43 @@ final class RecentPollers {
 
   private long lastPollMillis;
 
+  RecentPollers(QueueKey key, PollMemory.Account account) {
+    this.account = account;
+    chargeBytes(
+        QUEUE_OVERHEAD_BYTES
+            + PollMemory.estimateBytes(key.name())
+            + PollMemory.estimateBytes(key.versionId()));
+  }
+
   /** Returns whether the queue has had no poll for longer than a poll can last. */
   synchronized boolean recordPoll(PollRequest request, long wallClockMillis) {
     boolean wasIdle = wallClockMillis - lastPollMillis > PollRequest.MAX_POLL_INTERVAL.toMillis();
     lastPollMillis = wallClockMillis;
+    chargeBytes(
+        PollMemory.estimateBytes(request.normalQueueName())
+            - PollMemory.estimateBytes(normalQueueName));
     normalQueueName = request.normalQueueName();
     double rate = request.maxTasksPerSecond().orElse(PollRequest.UNLIMITED_TASKS_PER_SECOND);
-    pollsByIdentity.putLast(
-        request.identity(), new LastPoll(wallClockMillis, rate, request.versionId()));
+    var poll = new LastPoll(wallClockMillis, rate, request.versionId());
+    LastPoll previousPoll = pollsByIdentity.putLast(request.identity(), poll);
+    chargeBytes(
+        estimateBytes(request.identity(), poll) - estimateBytes(request.identity(), previousPoll));
+    if (previousPoll == null
+        && pollsByIdentity.size() > (account.isFull() ? 1 : MAX_POLLER_COUNT)) {
+      forgetPoller(pollsByIdentity.firstEntry().getKey());
+    }
     return wasIdle;
   }
 
   synchronized void removePoller(String identity) {
-    pollsByIdentity.remove(identity);
+    forgetPoller(identity);
     lastPollMillis = 0;
+  }
+
+  /** Call it when the queue is removed. */
+  synchronized void releaseMemory() {
+    pollsByIdentity.clear();
+    chargeBytes(-chargedBytes);
   }
 
   synchronized String getNormalQueueName() {
@@ -46,6 +77,25 @@ final class RecentPollers {
         .filter(entry -> entry.getValue().timeMillis() >= wallClockMillis)
         .map(entry -> describePoller(entry.getKey(), entry.getValue()))
         .toList();
+  }
+
+  private void forgetPoller(String identity) {
+    chargeBytes(-estimateBytes(identity, pollsByIdentity.remove(identity)));
+  }
+
+  private void chargeBytes(long byteCount) {
+    if (byteCount != 0) {
+      chargedBytes += byteCount;
+      account.addBytes(byteCount);
+    }
+  }
+
+  private static int estimateBytes(String identity, @Nullable LastPoll poll) {
+    return poll == null
+        ? 0
+        : POLLER_OVERHEAD_BYTES
+            + PollMemory.estimateBytes(identity)
+            + PollMemory.estimateBytes(poll.versionId());
   }
 
   private static PollerInfo describePoller(String identity, LastPoll poll) {
