@@ -54,6 +54,23 @@ class SiteDrainTest {
   }
 
   @Test
+  void siteWithFullDisksIsNoTargetBesideAHealthyOne() {
+    preferSite("west");
+    scenario
+        .getSite("west")
+        .getNodes()
+        .forEach(node -> node.getMachine().getDisk().setOnlyReserveFree(true));
+    scenario.runFor(Duration.ofSeconds(15));
+
+    ScenarioClient west = scenario.getSite("west").getClient();
+    assertThatThrownBy(west::failOverGracefully).hasMessageContaining("are full");
+
+    scenario.getSite("east").killNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(client.describeNamespace().getNamespace().getActiveSite()).isEqualTo("central");
+  }
+
+  @Test
   void drainedSiteIsNoTargetUntilItIsUndrained() {
     preferSite("west");
     assertThat(drainSite("east", /* undrain= */ false).getNamespaces(0).getTargetSitesList())

@@ -55,7 +55,7 @@ final class ReplicationProbe {
 
   /**
    * Completes when each partition of the active site has had low lag to {@code targetSite}, and
-   * that site has caught up since its last restart.
+   * that site has free disk space and has caught up since its last restart.
    */
   CompletableFuture<?> awaitLowLag(NamespaceRecord namespace, String targetSite, Duration timeout) {
     return retryOnAllPartitions(
@@ -72,6 +72,7 @@ final class ReplicationProbe {
                             targetSite,
                             namespace.getActiveSite(),
                             remainingTime))
+                .thenApply(status -> requireFreeSpace(status, targetSite))
                 .thenApply(status -> requireRecovered(status, targetSite)));
   }
 
@@ -115,8 +116,9 @@ final class ReplicationProbe {
 
   /**
    * Returns those of {@code sites} at which no partition reports that it awaits a snapshot. Sites
-   * with more partitions that answer and have caught up come first. Among those that are current,
-   * {@link SitePreference} decides, and then the number of log entries.
+   * with more partitions that answer and have caught up come first, and then those without a full
+   * disk. Among those that are current, {@link SitePreference} decides, and then the number of log
+   * entries.
    */
   CompletableFuture<List<String>> rankEligibleSites(String namespaceId, List<String> sites) {
     return Futures.collectAll(
@@ -134,6 +136,7 @@ final class ReplicationProbe {
         .filter(progress -> progress.pendingSnapshotCount() == 0)
         .sorted(
             Comparator.comparingInt(SiteProgress::partitionCount)
+                .thenComparing(progress -> !progress.hasFullDisk())
                 .thenComparingLong(progress -> Math.min(progress.entryCount(), minCurrentCount))
                 .thenComparing(SiteProgress::site, preference.reversed())
                 .thenComparingLong(SiteProgress::entryCount)
@@ -247,7 +250,8 @@ final class ReplicationProbe {
                     statuses.stream().filter(PartitionStatus::getAwaitsSnapshot).count(),
                     statuses.stream().anyMatch(PartitionStatus::getMissingTails),
                     statuses.stream().anyMatch(PartitionStatus::getRecovering),
-                    statuses.size() < partitionCount));
+                    statuses.size() < partitionCount,
+                    statuses.stream().anyMatch(status -> status.getFullDiskNodesCount() > 0)));
   }
 
   private <T> CompletableFuture<List<T>> retryOnAllPartitions(
@@ -301,6 +305,16 @@ final class ReplicationProbe {
     return Comparators.max(remainingTime, COMPARISON_TIMEOUT);
   }
 
+  private static PartitionStatus requireFreeSpace(PartitionStatus status, String site) {
+    if (status.getFullDiskNodesCount() > 0) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "the disks of the nodes %s of site %s are full"
+              .formatted(status.getFullDiskNodesList(), site));
+    }
+    return status;
+  }
+
   private static PartitionStatus requireRecovered(PartitionStatus status, String site) {
     if (status.getRecovering()) {
       throw new ApiException(Code.UNAVAILABLE, "site " + site + " is catching up");
@@ -325,5 +339,6 @@ final class ReplicationProbe {
       long pendingSnapshotCount,
       boolean hasMissingTails,
       boolean isRecovering,
-      boolean hasSilentPartition) {}
+      boolean hasSilentPartition,
+      boolean hasFullDisk) {}
 }

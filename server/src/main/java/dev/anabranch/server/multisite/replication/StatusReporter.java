@@ -26,6 +26,7 @@ record StatusReporter(
             .setAwaitsSnapshot(awaitsSnapshot(namespaceId))
             .setRecovering(fences.isRecovering(namespaceId))
             .setMissingTails(fences.getMissingTailsBeforeVersion(namespaceId) > 0)
+            .addAllFullDiskNodes(session.context().topology().getFullDiskNodes())
             .setNeedsDetachment(fences.needsDetachment(namespaceId))
             .addAllAwaitedSites(activator.listAwaitedSites(namespaceId))
             .addAllCompleteVersions(
