@@ -3,6 +3,7 @@ package dev.anabranch.systemtest.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.simulator.client.ApiChannel;
+import dev.anabranch.simulator.environment.VirtualClock;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
@@ -14,6 +15,8 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A batch never selects a workflow that started after it, however late its steps run. */
 final class BatchCutoffTest {
@@ -67,6 +70,35 @@ final class BatchCutoffTest {
 
     assertThat(isOpen(east, "reused")).isTrue();
     assertThat(isOpen(east, "continued")).isFalse();
+  }
+
+  /** A run from the future raises the newest start time, and a slow clock lowers a later one. */
+  @ParameterizedTest
+  @CsvSource({"10, 0, true", "10, 0, false", "0, -10, true", "0, -10, false"})
+  void laterWorkflowIsSparedWhateverTheClocks(
+      int earlierOffsetMinutes, int laterOffsetMinutes, boolean usesQuery) {
+    VirtualClock clock = eastSite.getNodes().getFirst().getMachine().getClock();
+    clock.shiftWallClock(Duration.ofMinutes(earlierOffsetMinutes));
+    List<String> earlierIds = List.of("z-first", "y-second", "x-third");
+    earlierIds.forEach(east::startWorkflow);
+    clock.synchronizeWallClock();
+    StartBatchOperationRequest.Builder request = createRequest().setMaxOperationsPerSecond(0.2f);
+    if (usesQuery) {
+      request.setVisibilityQuery("ExecutionStatus = 'Running'");
+    } else {
+      earlierIds.forEach(id -> request.addTargetExecutionsBuilder().setBusinessId(id));
+      request.addTargetExecutionsBuilder().setBusinessId("later");
+    }
+    startBatch(request);
+    scenario.runFor(Duration.ofSeconds(1));
+
+    clock.shiftWallClock(Duration.ofMinutes(laterOffsetMinutes));
+    east.startWorkflow("later");
+    clock.synchronizeWallClock();
+    scenario.runFor(Duration.ofSeconds(60));
+
+    assertThat(earlierIds).noneMatch(id -> isOpen(east, id));
+    assertThat(isOpen(east, "later")).isTrue();
   }
 
   private static StartBatchOperationRequest.Builder createRequest() {

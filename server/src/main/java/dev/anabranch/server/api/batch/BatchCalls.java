@@ -136,12 +136,11 @@ public final class BatchCalls {
   private CompletableFuture<StartBatchOperationResponse> createJob(
       LeaderCall call, StartBatchOperationRequest request) {
     return new BatchTargets(calls, lister, inspector, request)
-        .readNewestStartTimeMillis()
+        .readCutoff()
         .thenComposeAsync(
-            newestMillis ->
+            cutoff ->
                 call.makeDecision(
-                    decision ->
-                        BatchJobs.startBatch(decision, request, newestMillis, call.isRetry())),
+                    decision -> BatchJobs.startBatch(decision, request, cutoff, call.isRetry())),
             call.getPartition().getSession().getLoop());
   }
 

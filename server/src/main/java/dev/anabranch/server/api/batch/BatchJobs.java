@@ -45,7 +45,7 @@ public final class BatchJobs {
   static StartBatchOperationResponse startBatch(
       Decision decision,
       StartBatchOperationRequest request,
-      long newestStartTimeMillis,
+      BatchProgress cutoff,
       boolean isRetry) {
     Job existing = Job.findInRun(decision.getRun());
     if (isRetry && existing != null && existing.definition().getBatch().equals(request)) {
@@ -69,10 +69,11 @@ public final class BatchJobs {
             .setCreationRequestId(decision.generateUuid())
             .setDerivesIdsFromWorkflow(true)
             .build(),
-        BatchProgress.newBuilder()
+        cutoff.toBuilder()
             .setState(BATCH_OPERATION_STATE_RUNNING)
             .setStartTimeMillis(decision.getTimeMillis())
-            .setMaxStartTimeMillis(Math.max(decision.getTimeMillis(), newestStartTimeMillis))
+            .setMaxStartTimeMillis(
+                Math.max(decision.getTimeMillis(), cutoff.getMaxStartTimeMillis()))
             .build(),
         decision.getTimeMillis());
     JobRuns.checkSize(decision);

@@ -68,8 +68,23 @@ record BatchTargets(
         .exceptionally(_ -> 0L);
   }
 
+  /** Returns a progress with only the fields that separate the existing runs from later ones. */
+  CompletableFuture<BatchProgress> readCutoff() {
+    return lister
+        .listNextIds(batch.getNamespace(), calls.createContext())
+        .thenCompose(
+            ids ->
+                readNewestStartTimeMillis()
+                    .thenApply(
+                        millis ->
+                            BatchProgress.newBuilder()
+                                .addAllCutoffIds(ids)
+                                .setMaxStartTimeMillis(millis)
+                                .build()));
+  }
+
   /** The wall clock of the newest run's node can be ahead of that of the batch. */
-  CompletableFuture<Long> readNewestStartTimeMillis() {
+  private CompletableFuture<Long> readNewestStartTimeMillis() {
     return calls
         .callMethod(
             WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),

@@ -71,7 +71,9 @@ record TargetCall(
         batch.hasTerminationOperation()
             || batch.hasCancellationOperation()
             || batch.hasDeletionOperation();
-    if (status.getIsLaterChain() && target.getExecution().getRunId().isEmpty()) {
+    boolean isNamedRun =
+        batch.getVisibilityQuery().isEmpty() && !target.getExecution().getRunId().isEmpty();
+    if (status.getIsLaterChain() && !isNamedRun) {
       return confirmAbsence(status, isConfirmed);
     }
     if (isStop && status.getMayBeOpened()) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
@@ -57,17 +58,23 @@ final class TargetInspector {
 
   CompletableFuture<TargetStatus> inspectTarget(
       String namespace, BatchProgress progress, BatchSegment segment, BatchTarget target) {
-    InspectTargetRequest request =
+    InspectTargetRequest.Builder request =
         InspectTargetRequest.newBuilder()
             .setTarget(target)
             .setMaxStartTimeMillis(progress.getMaxStartTimeMillis())
-            .setSegment(segment)
-            .build();
+            .setSegment(segment);
     // The router throws for an invalid ID, which must fail only this target.
     return completedFuture(target.getExecution().getWorkflowId())
         .thenApply(workflowId -> router.resolveWorkflow(namespace, workflowId))
         .thenCompose(
-            key -> router.callWorkflow(INSPECT_TARGET, key, request, calls.createContext()));
+            key -> {
+              if (progress.getCutoffIdsCount() > 0) {
+                request.setCutoffId(
+                    progress.getCutoffIds(key.getPartitionIndex(progress.getCutoffIdsCount())));
+              }
+              return router.callWorkflow(
+                  INSPECT_TARGET, key, request.build(), calls.createContext());
+            });
   }
 
   private static CompletableFuture<TargetStatus> readStatus(
@@ -108,7 +115,10 @@ final class TargetInspector {
               boolean wasOpen =
                   target.getIsOpen()
                       || Times.toMillis(run.getCloseEvent().getEventTime())
-                          > request.getMaxStartTimeMillis();
+                          > request.getMaxStartTimeMillis()
+                      || Runs.findChainStart(current)
+                          .filter(start -> isLaterChain(request, start))
+                          .isPresent();
               status
                   .setIsReplaced(
                       (wasOpen && Runs.isOpen(current) && !isChainOpen)
@@ -148,10 +158,16 @@ final class TargetInspector {
                 startId.getFailoverVersion(),
                 request.getSegment().getFailoverVersion());
     status
-        .setIsLaterChain(start.getTimeMillis() > request.getMaxStartTimeMillis())
+        .setIsLaterChain(isLaterChain(request, start))
         .setHasStrandedStart(
             request.getSegment().getAwaitedVersionsList().contains(startId.getFailoverVersion())
                 && startId.getOriginSequence() > windowStart.getSequence());
+  }
+
+  private static boolean isLaterChain(InspectTargetRequest request, ChainStart start) {
+    return request.hasCutoffId()
+        ? !TransitionIds.isAfter(request.getCutoffId(), start.getTransitionId())
+        : start.getTimeMillis() > request.getMaxStartTimeMillis();
   }
 
   /** Returns the run {@code runId} of the winning branch, which can be {@code knownRun}. */

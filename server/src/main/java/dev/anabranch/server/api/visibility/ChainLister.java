@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.visibility.AwaitedVersions;
 import dev.anabranch.protocol.visibility.ListPageToken;
 import dev.anabranch.protocol.visibility.ScanRequest;
@@ -35,6 +36,10 @@ public final class ChainLister {
           TrafficClass.DATA,
           ScanRequest.parser(),
           AwaitedVersions.parser());
+
+  static final PeerMethod<ScanRequest, TransitionId> GET_NEXT_ID =
+      new PeerMethod<>(
+          "visibility.getNextId", TrafficClass.DATA, ScanRequest.parser(), TransitionId.parser());
 
   private final VisibilityClient client;
   private final NamespaceDirectory directory;
@@ -107,6 +112,15 @@ public final class ChainLister {
                     .setRequiresCurrentIndex(requiresCurrentIndex),
             context)
         .thenApply(ChainLister::mergeVersions);
+  }
+
+  /**
+   * Returns, by partition index, an ID above all stored transitions and not above any later one.
+   */
+  public CompletableFuture<List<TransitionId>> listNextIds(String namespace, CallContext context) {
+    String namespaceId = directory.getStoredNamespace(namespace, localSite).getId();
+    return client.callAllPartitions(
+        GET_NEXT_ID, _ -> ScanRequest.newBuilder().setNamespaceId(namespaceId), context);
   }
 
   private static AwaitedVersions mergeVersions(List<AwaitedVersions> partitions) {

@@ -14,6 +14,7 @@ import dev.anabranch.engine.run.RunDescriptions;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.ReportedProblems;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.versioning.UnusedVersionsRequest;
@@ -101,6 +102,16 @@ final class PartitionVisibility implements GroupLeader {
   private CompletableFuture<RunCounts> scanCounts(ScanRequest request) {
     CountScan count = new CountScan(request, scheduler.getMemoryPermits());
     return runScan(count.getScan(), request).thenApply(_ -> count.getCounts());
+  }
+
+  /**
+   * Waits for the commit, because the next leader would use the IDs of staged transitions again.
+   */
+  CompletableFuture<TransitionId> getNextId(ScanRequest request) {
+    return lease
+        .awaitWritable(request.getNamespaceId())
+        .thenApply(_ -> lease.getNextTransitionId(request.getNamespaceId()))
+        .thenCompose(id -> session.confirmLeadership().thenApply(_ -> id));
   }
 
   /** Returns the versions that can have stranded a run that started up to the request's cutoff. */

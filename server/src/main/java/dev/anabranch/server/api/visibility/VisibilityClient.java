@@ -75,6 +75,7 @@ final class VisibilityClient {
         host.attachService(partition -> new PartitionVisibility(partition, scheduler));
     endpoint.register(LIST, PartitionVisibility::listRuns);
     endpoint.register(COUNT, PartitionVisibility::countRuns);
+    endpoint.register(ChainLister.GET_NEXT_ID, PartitionVisibility::getNextId);
     endpoint.register(ChainLister.LIST_AWAITED_VERSIONS, PartitionVisibility::listAwaitedVersions);
     endpoint.register(
         PinnedRunFinder.LIST_UNUSED_VERSIONS, PartitionVisibility::listUnusedVersions);
