@@ -63,15 +63,11 @@ public final class StartIndex {
   /** Makes the run of a start or a reset current, and lists the requests of the replaced run. */
   static void appendOrigin(Decision decision, RunStarted.Builder origin) {
     RunState replacedRun = getLastRun(decision.getState());
-    // A deleted run can leave earlier runs of its chain, unless it was the first.
-    boolean hasStoredRuns =
-        decision.getState().hasRun()
-            || !replacedRun.getRunId().equals(Runs.getFirstRunId(replacedRun));
     origin.getRequestScopeBuilder().setHasUnlistedStarts(hasUnlistedStarts(decision.getState()));
     decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
     for (String requestId : listRequestIds(replacedRun.getOrigin())) {
       StartResult result = StartHandler.findEarlierResult(replacedRun, requestId);
-      if (hasStoredRuns && result != null && !listRequestIds(origin).contains(requestId)) {
+      if (result != null && !listRequestIds(origin).contains(requestId)) {
         recordResult(decision, requestId, result, replacedRun);
       }
     }

@@ -15,6 +15,15 @@ import org.junit.jupiter.api.Test;
 /** A retry arrives after the deletions of its chain's last run and of a later chain. */
 final class RetryAfterDeletionsTest extends ThreeSiteFixture {
   @Test
+  void startWhoseOnlyRunIsDeletedStartsNoSecondRun() {
+    StartWorkflowExecutionRequest start = createStart(AWAIT_RELEASE);
+    String runId = sendStart(start);
+    deleteCurrentRunAndLaterChain();
+
+    assertThat(sendStart(start)).isEqualTo(runId);
+  }
+
+  @Test
   void startWhoseRunHasContinuedAsNewStartsNoSecondRun() {
     StartWorkflowExecutionRequest start = createStart(new Step.ContinueAsNew(), AWAIT_RELEASE);
     String runId = sendStart(start);

@@ -77,7 +77,10 @@ class TombstoneCasesTest extends ThreeSiteFixture {
     scenario.runFor(TOMBSTONE_RETENTION.multipliedBy(2));
     east.getClient().sendSignal(retried);
 
-    scenario.getSites().forEach(site -> assertThat(countRows(site, PartitionTable.INPUT)).isOne());
+    // The remaining run has one signal, and its start lists the start that it has replaced.
+    scenario
+        .getSites()
+        .forEach(site -> assertThat(countRows(site, PartitionTable.INPUT)).isEqualTo(2));
     finishScenario();
   }
 
