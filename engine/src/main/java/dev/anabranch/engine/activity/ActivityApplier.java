@@ -188,6 +188,15 @@ public final class ActivityApplier {
     }
   }
 
+  /** Puts every activity of the current run behind the last control operation. */
+  public static void applyBarrierToAll(WorkflowState.Builder state) {
+    RunState.Builder run = state.getRunBuilder();
+    for (int index = 0; index < run.getActivitiesCount(); index++) {
+      run.setActivities(
+          index, run.getActivities(index).toBuilder().setBarrierId(state.getLastControlId()));
+    }
+  }
+
   private static void setAttemptTime(
       PendingActivity.Builder activity, long attemptTimeMillis, long nowMillis) {
     activity.setAttemptTimeMillis(attemptTimeMillis).setInBackoff(attemptTimeMillis > nowMillis);

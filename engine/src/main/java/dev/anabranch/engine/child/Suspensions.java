@@ -21,7 +21,7 @@ public final class Suspensions {
   private Suspensions() {}
 
   /** Returns whether the current run must not dispatch a task. */
-  public static boolean isSuspended(WorkflowState state) {
+  public static boolean isSuspended(WorkflowStateOrBuilder state) {
     return state.getSuspendedStartIdsCount() > 0
         && isSuspended(state, ChainOrigins.getStartId(state.getRun()));
   }

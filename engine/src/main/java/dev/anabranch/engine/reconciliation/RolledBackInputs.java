@@ -76,6 +76,10 @@ public final class RolledBackInputs {
               findEvent(transition, HistoryEvent::hasWorkflowExecutionStartedEventAttributes));
         }
       }
+      Optional<String> pauseId = InputIds.findPauseId(record.getCall().getCallId());
+      if (pauseId.isPresent()) {
+        return createInput(pauseId.get(), findPauseEvent(transition));
+      }
       if (record.hasRunDeleted() && isControl) {
         return createInput(InputIds.forDeletion(record.getRunDeleted().getRunId()), termination);
       }
@@ -91,6 +95,7 @@ public final class RolledBackInputs {
       if (record.hasRunStarted()
           || record.hasRunDeleted()
           || record.hasActivityModified()
+          || InputIds.findPauseId(record.getCall().getCallId()).isPresent()
           || record.getEvent().hasWorkflowExecutionTerminatedEventAttributes()) {
         return true;
       }
@@ -126,6 +131,18 @@ public final class RolledBackInputs {
         .clearRetryTimeMillis()
         .build()
         .equals(ActivityModified.getDefaultInstance());
+  }
+
+  /** Returns the last one, because the transition can also flush buffered ones. */
+  private static HistoryEvent findPauseEvent(Transition transition) {
+    return transition.getRecordsList().reversed().stream()
+        .map(record -> record.hasBufferedEvent() ? record.getBufferedEvent() : record.getEvent())
+        .filter(
+            event ->
+                event.hasWorkflowExecutionPausedEventAttributes()
+                    || event.hasWorkflowExecutionUnpausedEventAttributes())
+        .findFirst()
+        .orElse(HistoryEvent.getDefaultInstance());
   }
 
   private static HistoryEvent findResetEvent(Transition transition, String newRunId) {

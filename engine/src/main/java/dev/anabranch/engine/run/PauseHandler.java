@@ -7,7 +7,7 @@ import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -62,8 +62,8 @@ public final class PauseHandler {
   }
 
   /** Returns whether no task of the current run may start. */
-  public static boolean forbidsDispatch(WorkflowState state) {
-    return state.getRun().hasPause() || Suspensions.isSuspended(state);
+  public static boolean forbidsDispatch(WorkflowStateOrBuilder state) {
+    return state.getRunOrBuilder().hasPause() || Suspensions.isSuspended(state);
   }
 
   /** Returns the status that clients see. */

@@ -4,8 +4,6 @@ import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW;
 
 import dev.anabranch.engine.activity.Activities;
-import dev.anabranch.engine.run.PauseHandler;
-import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
@@ -32,11 +30,12 @@ public final class DispatchableTasks {
    */
   public static List<DispatchableTask> getTasks(
       WorkflowState state, long failoverVersion, List<PendingActivity> activities) {
-    if (PauseHandler.forbidsDispatch(state)) {
+    DispatchConditions conditions = DispatchConditions.fromState(state);
+    if (conditions.isForbidden()) {
       return List.of();
     }
     RunState run = state.getRun();
-    String versionDirective = VersionRouter.getDirective(run);
+    String versionDirective = conditions.versionDirective();
     List<DispatchableTask> tasks = new ArrayList<>();
     if (run.hasWorkflowTask() && !Runs.hasStartedTask(run)) {
       PendingWorkflowTask task = run.getWorkflowTask();

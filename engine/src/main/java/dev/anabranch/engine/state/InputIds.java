@@ -198,6 +198,15 @@ public final class InputIds {
     return forCall((isPause ? "/pause/" : "/unpause/") + requestId);
   }
 
+  /**
+   * Returns the input ID of a pause or an unpause whose receipt has {@code callId}, if it is one.
+   */
+  public static Optional<String> findPauseId(String callId) {
+    return callId.startsWith("/pause/") || callId.startsWith("/unpause/")
+        ? Optional.of(callId.substring(1))
+        : Optional.empty();
+  }
+
   /** {@code requestId} is never empty. An application's next call has another one. */
   public static String forUpdateWithStart(String requestId, String updateId) {
     // Doubling a leading slash keeps the key apart from those of the other kinds.

@@ -21,6 +21,7 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds transitions into a state. The active site, standbys, recovery, rebuilds and resets all use
@@ -110,6 +111,7 @@ public final class TransitionApplier {
   void applyRecord(TransitionRecord record) {
     TransitionId id = state.getTipId();
     long timeMillis = state.getTimestampMillis();
+    DispatchConditions earlierConditions = findDispatchConditions();
     applyReceipts(record);
     switch (record.getKindCase()) {
       case EVENT -> appendEvent(record.getEvent());
@@ -173,9 +175,19 @@ public final class TransitionApplier {
     if (state.hasLastControlId()) {
       ActivityApplier.applyBarrier(state, record);
     }
+    if (earlierConditions != null && !earlierConditions.equals(findDispatchConditions())) {
+      ActivityApplier.applyBarrierToAll(state);
+    }
     if (record.getStepKeyHasTaskQueue()) {
       ActivityApplier.addTaskQueueToStepKey(getRunBuilder());
     }
+  }
+
+  /** Returns null unless an activity can have to wait for a control operation. */
+  private @Nullable DispatchConditions findDispatchConditions() {
+    return state.hasLastControlId() && state.getRunOrBuilder().getActivitiesCount() > 0
+        ? DispatchConditions.fromState(state)
+        : null;
   }
 
   private void applyReceipts(TransitionRecord record) {

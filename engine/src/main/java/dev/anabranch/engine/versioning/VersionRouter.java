@@ -10,6 +10,7 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.versioning.QueueRouting;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
@@ -38,7 +39,7 @@ public final class VersionRouter {
 
   private VersionRouter() {}
 
-  public static String getDirective(RunState run) {
+  public static String getDirective(RunStateOrBuilder run) {
     if (!run.hasVersioning()) {
       return UNPINNED;
     }

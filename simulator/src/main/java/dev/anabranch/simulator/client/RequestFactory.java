@@ -21,6 +21,7 @@ import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
@@ -28,6 +29,7 @@ import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionReques
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.time.Duration;
@@ -111,6 +113,22 @@ public final class RequestFactory {
     return setTarget(
             TerminateWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
         .setReason(createRequestId())
+        .build();
+  }
+
+  public PauseWorkflowExecutionRequest createPause(String workflowId) {
+    return PauseWorkflowExecutionRequest.newBuilder()
+        .setNamespace(namespace)
+        .setWorkflowId(workflowId)
+        .setRequestId(createRequestId())
+        .build();
+  }
+
+  public UnpauseWorkflowExecutionRequest createUnpause(String workflowId) {
+    return UnpauseWorkflowExecutionRequest.newBuilder()
+        .setNamespace(namespace)
+        .setWorkflowId(workflowId)
+        .setRequestId(createRequestId())
         .build();
   }
 

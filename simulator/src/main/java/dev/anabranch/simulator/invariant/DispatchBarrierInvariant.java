@@ -13,7 +13,8 @@ import dev.anabranch.simulator.ledger.WorkflowTree;
 
 /**
  * No activity follows a control operation that loses. When a worker receives an activity, two sites
- * store each control operation up to the transition that scheduled it.
+ * store each control operation up to the transition that scheduled it, and each unpause before its
+ * start.
  */
 final class DispatchBarrierInvariant implements Invariant {
   private final TransitionLedger ledger;
@@ -32,6 +33,7 @@ final class DispatchBarrierInvariant implements Invariant {
     for (DispatchedTask task : DispatchedTask.extractActivities(call, ledger)) {
       RunEvent scheduledEvent =
           task.getLastEvent().getEventById(task.token().getScheduledEventId());
+      checkUnpauses(task.startTransition(), call.endNanos());
       deliveriesByWorkflowId.put(
           task.token().getWorkflowId(), new Delivery(scheduledEvent, call.endNanos()));
     }
@@ -45,6 +47,19 @@ final class DispatchBarrierInvariant implements Invariant {
           writes.listEffects(write).forEach(effect -> checkLaterActivities(write, effect));
         }
       }
+    }
+  }
+
+  private void checkUnpauses(StoredTransition start, long timeNanos) {
+    for (StoredTransition transition : start.getBranch()) {
+      verify(
+          transition.getRecords().stream()
+                  .noneMatch(record -> record.getCall().getCallId().startsWith("/unpause/"))
+              || writes.wasReplicatedBefore(transition, timeNanos),
+          "at %s, a worker received the activity of %s, which follows the unpause in the unreplicated %s",
+          Scheduler.formatTime(timeNanos),
+          start,
+          transition);
     }
   }
 

@@ -68,6 +68,7 @@ final class SingleOpenRunInvariant implements Invariant {
   }
 
   private static boolean isRunning(WorkflowExecutionInfo run) {
-    return run.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+    return run.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
+        || run.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
   }
 }

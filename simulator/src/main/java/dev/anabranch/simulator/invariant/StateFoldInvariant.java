@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.run.PauseHandler;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
@@ -184,7 +185,7 @@ final class StateFoldInvariant implements Invariant {
 
   private static boolean matchesRun(DescribeWorkflowExecutionResponse description, RunState run) {
     WorkflowExecutionInfo info = description.getWorkflowExecutionInfo();
-    return info.getStatus() == run.getStatus()
+    return info.getStatus() == PauseHandler.getVisibleStatus(run)
         && info.getHistoryLength() == run.getNextEventId() - 1
         && (info.hasCloseTime()
             || description.getPendingActivitiesCount() == run.getActivitiesCount());
