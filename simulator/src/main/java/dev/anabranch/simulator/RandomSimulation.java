@@ -143,6 +143,9 @@ public final class RandomSimulation {
     sendAwaitedSignals(scenario);
     do {
       awaitProgress(scenario);
+      // The invariants learn of an attempt only when it ends.
+      scenario.waitUntil(
+          "the end of all writes", () -> workloads.stream().noneMatch(Workload::hasWriteInFlight));
       scenario.finish();
     } while (!findOpenTrees(scenario).isEmpty());
 
@@ -201,7 +204,22 @@ public final class RandomSimulation {
   /** Signals only the runs whose script waits for it: a signal would hide a lost task or timer. */
   private void sendAwaitedSignals(Scenario scenario) {
     findOpenTrees(scenario).forEach(tree -> sendAwaitedSignal(scenario, tree));
+    findOpenTrees(scenario).stream()
+        .filter(tree -> tree.getWinningTip().isPaused())
+        .forEach(tree -> sendUnpause(scenario, tree.getWorkflowId()));
     scheduler.schedule(SIGNAL_INTERVAL, () -> sendAwaitedSignals(scenario));
+  }
+
+  private static void sendUnpause(Scenario scenario, String workflowId) {
+    var request = scenario.getRequests().createUnpause(workflowId);
+    for (SimulatedSite site : scenario.getSites()) {
+      site.getClient()
+          .getChannel()
+          .sendCall(
+              WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod(),
+              request,
+              ApiChannel.CALL_TIMEOUT);
+    }
   }
 
   private void sendAwaitedSignal(Scenario scenario, WorkflowTree tree) {

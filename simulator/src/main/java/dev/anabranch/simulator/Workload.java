@@ -75,6 +75,7 @@ public final class Workload {
   private final Duration retryPeriod;
   private ApiChannel activeChannel;
   private boolean isStopped;
+  private int inFlightWriteCount;
 
   /** Each seed enables the common operations and a random subset of the others. */
   private enum Operation {
@@ -141,6 +142,10 @@ public final class Workload {
   /** Ends new operations and retries. */
   public void stop() {
     isStopped = true;
+  }
+
+  boolean hasWriteInFlight() {
+    return inFlightWriteCount > 0;
   }
 
   boolean isStopped() {
@@ -279,10 +284,12 @@ public final class Workload {
       ApiChannel channel,
       int attemptCount,
       long retryDeadlineNanos) {
+    inFlightWriteCount++;
     scheduler.handleOutcome(
         channel.call(
             method, request, random.nextBoolean() ? ATTEMPT_TIMEOUT : LONG_ATTEMPT_TIMEOUT),
         response -> {
+          inFlightWriteCount--;
           activeChannel = channel;
           if (request instanceof StartWorkflowExecutionRequest start
               && response instanceof StartWorkflowExecutionResponse started) {
@@ -293,6 +300,7 @@ public final class Workload {
           }
         },
         failure -> {
+          inFlightWriteCount--;
           boolean isRetryable =
               ApiChannel.isRetryable(failure)
                   || ApiException.fromFailure(failure).hasDetail(NamespaceNotActiveFailure.class);

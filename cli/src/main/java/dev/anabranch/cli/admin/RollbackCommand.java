@@ -240,6 +240,12 @@ public final class RollbackCommand {
     @Parameters(index = "1", paramLabel = "INPUT_ID", description = "From late-signals.")
     private String inputId;
 
+    @Option(
+        names = "--override-stop",
+        description =
+            "Open a run although the workflow was terminated, cancelled or deleted after the signal.")
+    private boolean overridesStop;
+
     @Mixin private NamespaceOption namespace;
     @Mixin private AdminOptions admin;
 
@@ -250,6 +256,7 @@ public final class RollbackCommand {
               .setNamespace(namespace.getName())
               .setWorkflowId(workflowId)
               .setInputId(inputId)
+              .setOverrideStop(overridesStop)
               .build();
       admin.callAndPrint(
           stub -> stub.deliverLateSignal(request),

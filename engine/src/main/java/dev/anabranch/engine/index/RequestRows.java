@@ -57,7 +57,9 @@ public final class RequestRows {
   }
 
   public static InputOccurrence createOccurrence(Transition transition, WorkflowInput input) {
-    boolean isCopy = !input.getReceipt().getOriginId().equals(transition.getId());
+    boolean isCopy =
+        !input.getReceipt().getOriginId().equals(transition.getId())
+            || isLateDelivery(transition, input);
     boolean isReset =
         Runs.findIndex(transition.getRecordsList(), TransitionRecord::hasInheritedEvent) >= 0;
     // A signal is accepted only if its branch lacks it, and each version writes one chain.
@@ -74,7 +76,8 @@ public final class RequestRows {
                     && input.getReceipt().getDisposition()
                         == InputDisposition.INPUT_DISPOSITION_DELIVERED)
             .setUniqueInVersion(isUnique);
-    if (occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_DISCARDED) {
+    if (occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_DISCARDED
+        || occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
       occurrence.setRefusedOriginId(input.getReceipt().getOriginId());
     }
     if (input.getReceipt().hasStart() && !isReset) {
@@ -84,5 +87,15 @@ public final class RequestRows {
               transition, record -> record.getInput().getInputId().equals(inputId)));
     }
     return occurrence.build();
+  }
+
+  /** Only the delivery of a late signal stores its own transition as the origin. */
+  private static boolean isLateDelivery(Transition transition, WorkflowInput input) {
+    return Runs.findIndex(
+            transition.getRecordsList(),
+            record ->
+                record.getInput().hasOriginId()
+                    && record.getInput().getInputId().equals(input.getReceipt().getInputId()))
+        >= 0;
   }
 }

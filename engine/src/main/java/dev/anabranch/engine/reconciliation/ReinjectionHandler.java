@@ -70,13 +70,21 @@ public final class ReinjectionHandler {
 
   /**
    * Returns whether {@code occurrence}, the last on the winning branch, accounts for {@code input}.
-   * A discarded attempt does not cover another one that can have been acknowledged.
+   * A discarded attempt does not cover another one that can have been acknowledged, and a late
+   * signal does not cover a later delivery.
    */
   public static boolean isAccountedFor(WorkflowInput input, @Nullable InputOccurrence occurrence) {
     if (occurrence == null) {
       return false;
     }
     InputReceipt receipt = input.getReceipt();
+    if (occurrence.getDisposition() == INPUT_DISPOSITION_LATE) {
+      return !TransitionIds.isAfter(
+          receipt.getOriginId(),
+          occurrence.hasRefusedOriginId()
+              ? occurrence.getRefusedOriginId()
+              : occurrence.getTransitionId());
+    }
     return occurrence.getDisposition() != INPUT_DISPOSITION_DISCARDED
         || (receipt.getAwaitedConfirmation()
             && !TransitionIds.isAfter(receipt.getOriginId(), occurrence.getRefusedOriginId()));

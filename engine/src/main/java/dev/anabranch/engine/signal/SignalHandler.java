@@ -159,6 +159,7 @@ public final class SignalHandler {
     limits.checkPayloadSize("Input", request.getInput());
   }
 
+  /** The delivery of a late signal is a new origin, so that it is re-injected if it rolls back. */
   private static InputReceipt.Builder createReceipt(
       Decision decision,
       SignalWorkflowExecutionRequest request,
@@ -167,7 +168,7 @@ public final class SignalHandler {
         request.getRequestId().isEmpty() ? decision.generateUuid() : request.getRequestId();
     InputReceipt.Builder receipt =
         InputReceipt.newBuilder().setInputId(InputIds.forSignal(requestId));
-    return earlier == null ? receipt : receipt.setOriginId(earlier.getTransitionId());
+    return earlier == null ? receipt : receipt.setOriginId(decision.getContext().transitionId());
   }
 
   private static HistoryEvent.Builder createEvent(

@@ -91,8 +91,9 @@ public final class WorkflowTaskHandler {
 
   /** Ends stickiness. An empty {@code runId} is the current run. */
   public static void resetStickyQueue(Decision decision, String runId) {
-    decision.requireRun(runId);
-    WorkflowTaskScheduler.setStickyQueue(decision, StickyQueue.getDefaultInstance());
+    if (Runs.isOpen(decision.requireRun(runId))) {
+      WorkflowTaskScheduler.setStickyQueue(decision, StickyQueue.getDefaultInstance());
+    }
   }
 
   /** Throws {@code NOT_FOUND} unless {@code token} names the started task of this branch. */

@@ -40,7 +40,9 @@ public final class ConfirmationWait {
 
   /** Makes {@code update} wait for its branch. Only a descendant confirms an earlier version. */
   public static void requireConfirmedTip(WorkflowTransaction update) {
-    update.getDecision().claimVersion();
+    if (!update.isWorkflowUnknown() || !update.isTipConfirmed()) {
+      update.getDecision().claimVersion();
+    }
     update.getConfirmationWait().requireConfirmation();
   }
 

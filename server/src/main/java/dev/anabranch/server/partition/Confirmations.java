@@ -6,6 +6,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Tells which transitions of a partition can no longer lose (R9). Called on its loop. */
 public interface Confirmations {
+  /** Ends the message of an attempt that has written nothing. The calling node can remove it. */
+  String NO_EFFECT_SUFFIX = " This attempt had no effect.";
+
   /** A site that lags by more than this does not count for {@link #canConfirmWrites}. */
   Duration MAX_CONFIRMATION_LAG = Duration.ofSeconds(2);
 

@@ -11,6 +11,7 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.run.ResetBase;
+import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
@@ -73,7 +74,6 @@ public final class LateSignals {
   public static CompletableFuture<DeliverLateSignalResponse> deliverSignal(
       WorkflowStore store, DeliverLateSignalRequest request) {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
-    String inputId = request.getInputId();
     return store
         .getWriteLease()
         .awaitWritable(key.namespaceId())
@@ -81,14 +81,14 @@ public final class LateSignals {
         .thenCompose(
             snapshot ->
                 snapshot.state().getRun().hasCloseEvent()
-                    ? deliverToClosedRun(store, key, inputId)
-                    : deliverSignal(store, key, inputId, Optional.empty()))
+                    ? deliverToClosedRun(store, key, request)
+                    : deliverSignal(store, key, request, Optional.empty()))
         .thenApply(runId -> DeliverLateSignalResponse.newBuilder().setRunId(runId).build());
   }
 
   /** Reopening a run copies its events, so it reserves memory as a reset does. */
   private static CompletableFuture<String> deliverToClosedRun(
-      WorkflowStore store, WorkflowKey key, String inputId) {
+      WorkflowStore store, WorkflowKey key, DeliverLateSignalRequest request) {
     HistoryReader reader = store.getHistoryReader();
     return reader.runReset(
         key,
@@ -96,17 +96,23 @@ public final class LateSignals {
         () ->
             reader
                 .readRunEvents(key, "", (run, _) -> !Runs.isOpen(run))
-                .thenCompose(history -> deliverSignal(store, key, inputId, Optional.of(history))));
+                .thenCompose(history -> deliverSignal(store, key, request, Optional.of(history))));
   }
 
   private static CompletableFuture<String> deliverSignal(
-      WorkflowStore store, WorkflowKey key, String inputId, Optional<RunHistory> history) {
+      WorkflowStore store,
+      WorkflowKey key,
+      DeliverLateSignalRequest request,
+      Optional<RunHistory> history) {
+    String inputId = request.getInputId();
     return store
         .readRows(key, rows -> requireLateSignal(rows, inputId))
         .thenCompose(
             input ->
                 store.updateWorkflow(
-                    key, List.of(inputId), update -> deliverSignal(update, input, history)));
+                    key,
+                    List.of(inputId),
+                    update -> deliverSignal(update, input, history, request.getOverrideStop())));
   }
 
   private static WorkflowInput requireLateSignal(WorkflowRows rows, String inputId) {
@@ -118,7 +124,10 @@ public final class LateSignals {
   }
 
   private static String deliverSignal(
-      WorkflowTransaction update, WorkflowInput input, Optional<RunHistory> history) {
+      WorkflowTransaction update,
+      WorkflowInput input,
+      Optional<RunHistory> history,
+      boolean overridesStop) {
     String inputId = input.getReceipt().getInputId();
     if (!SignalHandler.isLate(update.findInput(inputId))) {
       throw createNotLateError(update.getKey(), inputId);
@@ -128,8 +137,24 @@ public final class LateSignals {
         && history.filter(each -> each.isCurrent(update)).isEmpty()) {
       throw new ApiException(Code.ABORTED, "The workflow changed during the request. Repeat it.");
     }
+    if (!decision.hasOpenRun()
+        && !overridesStop
+        && StopMarkers.isStoppedAfter(decision.getState(), input.getReceipt().getOriginId())) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Workflow ID \"%s\" was terminated, cancelled or deleted after the signal was accepted. The delivery would run it again. To do so, pass --override-stop."
+              .formatted(update.getKey().workflowId()));
+    }
+    // The delivery is a new origin, so that it is re-injected if it rolls back.
+    TransitionId deliveryId = decision.getContext().transitionId();
+    WorkflowInput.Builder delivery = input.toBuilder();
+    delivery.getReceiptBuilder().setOriginId(deliveryId);
+    if (!decision.hasOpenRun() && update.findAwaitedId(deliveryId) != null) {
+      // Re-injection does not repeat the reset, and the operator gets the ID of its run.
+      update.getConfirmationWait().requireConfirmation();
+    }
     ReinjectionHandler.deliverLateSignal(
-        decision, input, history.map(RunHistory::toResetBase).orElse(ResetBase.NONE));
+        decision, delivery.build(), history.map(RunHistory::toResetBase).orElse(ResetBase.NONE));
     return decision.getRun().getRunId();
   }
 

@@ -144,6 +144,9 @@ public final class TransitionPipeline {
         hook.extendDecision(update);
       }
       ConfirmationWait.claimUnconfirmedTip(update.getDecision(), replication.confirmations());
+      if (update.canRollBackStart()) {
+        throw UnknownWorkflows.createError(entry.getKey(), replication.lagWindows());
+      }
       if (update.getDecision().hasRecords()) {
         StateSizeLimit.checkStoredSize(update.getDecision());
         if (entry.getElementCount() > StateSizeLimit.MAX_ELEMENT_COUNT) {

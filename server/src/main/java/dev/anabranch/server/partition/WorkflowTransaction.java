@@ -5,11 +5,11 @@ import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.server.partition.entry.InputLookup;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
@@ -17,7 +17,7 @@ import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.metrics.CallTimer;
 import dev.anabranch.server.partition.metrics.StepPhase;
 import dev.anabranch.server.partition.store.WorkflowKey;
-import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +31,7 @@ public final class WorkflowTransaction {
   private final CompletableFuture<WorkflowSnapshot> commit = new CompletableFuture<>();
   private final ConfirmationWait confirmationWait = new ConfirmationWait();
   private List<RunState> deletedRuns = List.of();
+  private boolean isRollbackOfStartPermitted;
   private @Nullable CallTimer callTimer;
 
   WorkflowTransaction(
@@ -178,20 +179,55 @@ public final class WorkflowTransaction {
         .canTailWin(getKey().namespaceId(), decision.getState().getTipId());
   }
 
-  /**
-   * Returns whether no run is open, but a stranded start can still open one. That is taken to end
-   * with the namespace's unknown workflow timeout.
-   */
+  /** Returns whether no run is open, but a stranded start can still open one. */
   public boolean isWorkflowUnknown() {
-    NamespaceSettings settings = decision.getContext().settings();
-    return !decision.hasOpenRun()
-        && canTailWin()
-        && (!settings.hasUnknownWorkflowTimeout()
-            || replication
-                .lagWindows()
-                .hasFailedOverWithin(
-                    getKey().namespaceId(),
-                    Duration.ofMillis(Times.toMillis(settings.getUnknownWorkflowTimeout()))));
+    return UnknownWorkflows.isUnknown(decision, decision.getState(), replication.lagWindows());
+  }
+
+  /** Returns whether a stranded start can still replace the current run, open or not. */
+  public boolean canStartArrive() {
+    return UnknownWorkflows.canStartArrive(decision, decision.getState(), replication.lagWindows());
+  }
+
+  /** Returns whether the pipeline refuses the records so far, because the workflow was unknown. */
+  public boolean canRollBackStart() {
+    return !isRollbackOfStartPermitted
+        && UnknownWorkflows.canRollBackStart(decision, replication.lagWindows());
+  }
+
+  /** Discards all records if {@link #canRollBackStart}, and returns whether it did. */
+  public boolean discardRollbackOfStart() {
+    boolean isRefused = canRollBackStart();
+    if (isRefused) {
+      decision.truncateRecords(0);
+    }
+    return isRefused;
+  }
+
+  /** Lets this decision write to an unknown workflow, which makes any stranded start lose. */
+  public void permitRollbackOfStart() {
+    isRollbackOfStartPermitted = true;
+  }
+
+  /**
+   * Returns whether a tail is awaited, and this decision's parent had no open run before any such
+   * tail began. No stranded signal can then reopen its last run.
+   */
+  public boolean isClosedBeforeTails() {
+    WorkflowState parent = decision.getParentState();
+    List<Long> awaitedVersions =
+        replication.lagWindows().listAwaitedVersions(getKey().namespaceId());
+    return !Runs.isOpen(parent.getRun())
+        && !mayHavePendingInputs()
+        && !awaitedVersions.isEmpty()
+        && parent.getTipId().getFailoverVersion() <= Collections.min(awaitedVersions);
+  }
+
+  /** Returns whether this decision's parent is confirmed. */
+  public boolean isTipConfirmed() {
+    return replication
+        .confirmations()
+        .isConfirmed(getKey().namespaceId(), decision.getParentState().getTipId());
   }
 
   /** Returns whether the workflow has transitions of a stranded tail that is still arriving. */

@@ -27,7 +27,26 @@ final class FinalRefusalInvariant implements Invariant {
       writes.getWrites(tree).stream()
           .filter(this::isFinallyRefused)
           .forEach(write -> checkNoEffect(tree, write));
+      writes.getWrites(tree).forEach(this::checkClaimsOfNoEffect);
     }
+  }
+
+  /** An error that says so is true on every branch. */
+  private void checkClaimsOfNoEffect(ClientWrite write) {
+    List<CallRecord> attempts = writes.getAttempts(write);
+    verify(
+        writes.listEffects(write).isEmpty()
+            || !attempts.stream().allMatch(call -> isRefusal(call) || claimsNoEffect(call))
+            || attempts.stream().noneMatch(FinalRefusalInvariant::claimsNoEffect),
+        "%s apply the %s, whose attempts were %s",
+        writes.listEffects(write),
+        write,
+        Lists.transform(attempts, CallRecord::formatCall));
+  }
+
+  private static boolean claimsNoEffect(CallRecord call) {
+    ApiException error = call.error();
+    return error != null && error.getStatus().getMessage().contains("had no effect");
   }
 
   private void checkNoEffect(WorkflowTree tree, ClientWrite write) {

@@ -157,7 +157,8 @@ public final class InvariantMonitor implements WorkerListener {
             new FinalRefusalInvariant(writes),
             new StoppedWorkflowInvariant(ledger, writes),
             new DispatchBarrierInvariant(ledger, writes),
-            new StrandedStartInvariant(ledger, writes)));
+            new StrandedStartInvariant(ledger, writes),
+            new UnknownWorkflowInvariant(writes)));
     invariants.addAll(quorumInvariants);
   }
 

@@ -82,8 +82,38 @@ final class SignalDeliveryInvariant implements Invariant {
           tree.getPendingInputIds());
       checkSignals(tree, winningRecords);
       checkReinjectionOrder(tree, winningRecords);
+      tree.getLosingTransitions().forEach(SignalDeliveryInvariant::checkLostDeliveries);
       state.sites().forEach(site -> checkLateSignals(tree, winningRecords, site));
     }
+  }
+
+  /** The record that made a signal late does not account for its later, lost delivery. */
+  private static void checkLostDeliveries(StoredTransition lost) {
+    StoredTransition parent = lost.findParent();
+    for (TransitionRecord record : lost.getRecords()) {
+      // A child's start is repeated, and brings the signals of the orphan that it replaces.
+      if (parent == null || !record.getRunStarted().getParentMessageId().isEmpty()) {
+        return;
+      }
+      if (record.getInput().hasOriginId() && !record.hasUndeliveredEvent()) {
+        String inputId = record.getInput().getInputId();
+        InputReceipt late = findLastReceipt(parent, inputId);
+        verify(
+            late.getDisposition() != InputDisposition.INPUT_DISPOSITION_LATE
+                || !late.getOrphanStartId().isEmpty()
+                || !late.equals(findLastReceipt(lost.getTree().getWinningTip(), inputId)),
+            "the winning branch does not account for the delivery of %s in %s",
+            inputId,
+            lost);
+      }
+    }
+  }
+
+  private static InputReceipt findLastReceipt(StoredTransition tip, String inputId) {
+    return getRecords(tip.getBranch()).stream()
+        .map(TransitionRecord::getInput)
+        .filter(input -> input.getInputId().equals(inputId))
+        .reduce(InputReceipt.getDefaultInstance(), (_, later) -> later);
   }
 
   /** The stranded attempt of a signal is late if the winning branch has refused its retry. */

@@ -165,6 +165,7 @@ final class StableHistoryInvariant implements Invariant {
     }
     boolean isRunning =
         info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
+            || info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED
             || info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
     return lastEvent.getRunId().equals(runId)
         && lastEvent.getEvent().getEventId() == info.getHistoryLength()

@@ -133,6 +133,20 @@ public final class StoredTransition {
     return lastEvent != null && !lastEvent.closesRun();
   }
 
+  /** Returns whether the current run is paused after this transition. */
+  public boolean isPaused() {
+    boolean isPaused = false;
+    for (StoredTransition ancestor : getBranch()) {
+      for (TransitionRecord record : ancestor.getRecords()) {
+        HistoryEvent event =
+            record.hasBufferedEvent() ? record.getBufferedEvent() : record.getEvent();
+        isPaused |= event.hasWorkflowExecutionPausedEventAttributes();
+        isPaused &= !event.hasWorkflowExecutionUnpausedEventAttributes() && !record.hasRunStarted();
+      }
+    }
+    return isPaused;
+  }
+
   public boolean isReset() {
     return getRecords().stream()
         .anyMatch(record -> !record.getRunStarted().getBaseRunId().isEmpty());

@@ -155,7 +155,7 @@ final class BatchFailoverTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"TERMINATION_OPERATION", "CANCELLATION_OPERATION", "DELETION_OPERATION"})
+  @EnumSource(names = {"TERMINATION_OPERATION", "DELETION_OPERATION"})
   void noStrandedRequestOpensANamedWorkflowAfterItsStop(
       StartBatchOperationRequest.OperationCase operation) {
     east.terminateWorkflow("a");
@@ -176,7 +176,6 @@ final class BatchFailoverTest {
     StartBatchOperationRequest.Builder request = createBatch("");
     switch (operation) {
       case TERMINATION_OPERATION -> request.getTerminationOperationBuilder();
-      case CANCELLATION_OPERATION -> request.getCancellationOperationBuilder();
       default -> request.getDeletionOperationBuilder();
     }
     List<String> workflowIds = List.of("a", "b", "c", "d", "e");
@@ -188,6 +187,25 @@ final class BatchFailoverTest {
     assertThat(awaitEnd(west).getCompleteOperationCount()).isEqualTo(workflowIds.size());
     scenario.finish();
     assertThat(west.listRuns()).filteredOn(run -> !run.hasCloseTime()).isEmpty();
+  }
+
+  @Test
+  void cancellationWaitsForTheStrandedStartsThatItNames() {
+    strandStarts();
+    StartBatchOperationRequest.Builder request = createBatch("");
+    request.getCancellationOperationBuilder();
+    STRANDED_IDS.forEach(
+        workflowId -> request.addTargetExecutionsBuilder().setBusinessId(workflowId));
+    startBatch(west, request);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    scenario.healFaults();
+
+    assertThat(awaitEnd(west).getCompleteOperationCount()).isEqualTo(STRANDED_IDS.size());
+    for (String workflowId : STRANDED_IDS) {
+      assertThat(west.getHistory(workflowId, ""))
+          .anyMatch(event -> event.hasWorkflowExecutionCancelRequestedEventAttributes());
+    }
   }
 
   private void loseEast() {

@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.Scenario;
@@ -99,7 +98,7 @@ final class MessageGuaranteeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void strandedSignalWithStartOpensNoRunAfterACancellation(boolean hasClosedRun) {
+  void cancellationReachesTheRunOfAStrandedSignalWithStart(boolean hasClosedRun) {
     if (hasClosedRun) {
       issueCommands(east, TARGET_ID, createCompletion());
       scenario.awaitReplication();
@@ -114,12 +113,15 @@ final class MessageGuaranteeTest {
     west.failOverByForce();
 
     issueCommands(west, SENDER_ID, createCancellation(TARGET_ID));
-    west.awaitEvents(SENDER_ID, EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED, 1);
+    scenario.runFor(DELIVERY_DELAY);
+    assertThat(listEventTypes(west, SENDER_ID))
+        .doesNotContain(EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED);
     scenario.finish();
 
-    var request = ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
-    assertThat(west.call(AdminServiceGrpc.getListLateSignalsMethod(), request).getSignalsList())
-        .hasSize(1);
+    west.awaitEvents(SENDER_ID, EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED, 1);
+    assertThat(listEventTypes(west, TARGET_ID))
+        .contains(
+            EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED);
   }
 
   @Test

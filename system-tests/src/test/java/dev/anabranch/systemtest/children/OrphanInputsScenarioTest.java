@@ -108,6 +108,7 @@ final class OrphanInputsScenarioTest {
             .setNamespace(Scenario.NAMESPACE)
             .setWorkflowId(CHILD_ID)
             .setInputId(InputIds.forSignal(signalIds.getLast()))
+            .setOverrideStop(true)
             .build();
 
     assertThatThrownBy(() -> west.callOnce(method, delivery))

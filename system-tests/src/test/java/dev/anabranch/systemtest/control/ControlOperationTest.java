@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.environment.Route;
@@ -119,6 +120,24 @@ class ControlOperationTest extends ThreeSiteFixture {
     assertThat(code).isCompletedWithValue(Code.OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void errorSaysNoEffectOnlyIfTheCallHasNotWritten(int lagSeconds) {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().startWorkflow("other", AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(lagSeconds));
+    var request = requests.createTerminate(WORKFLOW_ID);
+
+    ApiException error =
+        catchApiException(
+            () -> east.getClient().callOnce(getTerminateWorkflowExecutionMethod(), request));
+
+    boolean isTerminated = describeRun(east, runId).hasCloseTime();
+    assertThat(isTerminated).isEqualTo(lagSeconds == 0);
+    assertThat(error.getMessage().contains("had no effect")).isNotEqualTo(isTerminated);
+  }
+
   @Test
   void isNotAppliedToARunWhoseStartIsUnconfirmed() {
     east.holdReplication();
@@ -132,7 +151,7 @@ class ControlOperationTest extends ThreeSiteFixture {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"CANCEL", "TERMINATE", "DELETE"})
+  @EnumSource(names = {"TERMINATE", "DELETE"})
   void stopByWorkflowIdEndsAStrandedStart(Operation operation) {
     east.holdReplication();
     String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
@@ -146,7 +165,7 @@ class ControlOperationTest extends ThreeSiteFixture {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"UPDATE", "RESET"})
+  @EnumSource(names = {"UPDATE", "RESET", "CANCEL"})
   void otherOperationLeavesAStrandedStartAlone(Operation operation) {
     east.holdReplication();
     String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);

@@ -54,6 +54,33 @@ class LostRunCancelTest extends PaymentFixture {
   }
 
   @Test
+  void cancelOfALostChainReachesTheRunThatItsSignalHasStarted() {
+    east.holdReplication();
+    var start =
+        scenario
+            .getRequests()
+            .createSignalWithStart(WORKFLOW_ID, Payloads.getDefaultInstance(), "note");
+    String lostRunId =
+        east.getClient()
+            .call(WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(), start)
+            .getRunId();
+    central.getClient().failOverByForce();
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    completeWorkflow(central, WORKFLOW_ID);
+    finishScenario();
+
+    central
+        .getClient()
+        .call(
+            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+            scenario.getRequests().createCancel(WORKFLOW_ID).toBuilder()
+                .setFirstExecutionRunId(lostRunId)
+                .build());
+
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)).hasSize(1);
+  }
+
+  @Test
   void cancelOfALostStartSparesAnotherChain() {
     east.holdReplication();
     String lostRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);

@@ -76,8 +76,28 @@ class StopMarkerTest extends PaymentFixture {
     assertSignalsAreLate(signals);
   }
 
+  @Test
+  void terminationThatNamesAClosedRunKeepsItClosed() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    String signal = sendSignal(east, "note");
+    central.getClient().failOverByForce();
+    completeWorkflow(central, WORKFLOW_ID);
+    var request =
+        scenario.getRequests().createTerminate(WORKFLOW_ID).toBuilder()
+            .setFirstExecutionRunId(runId)
+            .build();
+
+    CompletableFuture<Code> code =
+        sendAttempt(central, WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(), request);
+
+    assertThat(scenario.getScheduler().awaitResult(code)).isEqualTo(Code.NOT_FOUND);
+    assertSignalsAreLate(List.of(signal));
+    assertThat(getCurrentRunId(central)).isEqualTo(runId);
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"TERMINATE", "DELETE", "TERMINATE_BY_BATCH"})
   void stopOfAnUnknownWorkflowRollsBackItsStart(Stop stop) {
     east.holdReplication();
     String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
@@ -164,10 +184,11 @@ class StopMarkerTest extends PaymentFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void retriedCancellationOfAnUnknownWorkflowIsRecognized(boolean hasLaterRun) {
+  void retriedCancellationThatFoundNoRunIsRecognized(boolean hasLaterRun) {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     central.getClient().failOverByForce();
+    stopWorkflow(Stop.TERMINATE);
     var method = WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod();
     var request = scenario.getRequests().createCancel(WORKFLOW_ID);
     central.getClient().call(method, request);

@@ -210,6 +210,34 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void isolatedSiteWithholdsLosingEventsFromEveryReadByRunId() {
+    var execution = RequestFactory.createExecution(WORKFLOW_ID, startReplicated(AWAIT_RELEASE));
+    east.holdReplication();
+    sendSignal(east, "stranded");
+    east.isolate();
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    var wait = scenario.getRequests().createHistoryRequest(execution).toBuilder();
+    var reverse =
+        GetWorkflowExecutionHistoryReverseRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setExecution(execution);
+
+    assertUnavailable(
+        () ->
+            east.getClient()
+                .callOnce(
+                    WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+                    wait.setWaitNewEvent(true).build()));
+    assertUnavailable(
+        () ->
+            east.getClient()
+                .callOnce(
+                    WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(),
+                    reverse.build()));
+  }
+
+  @Test
   void isolatedSiteWithholdsAResultThatHasLost() {
     String runId = startReplicatedWithWorker(AWAIT_RELEASE);
     NetworkFault isolation = east.isolate();

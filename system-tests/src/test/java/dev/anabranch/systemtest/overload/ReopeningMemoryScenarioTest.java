@@ -101,6 +101,7 @@ final class ReopeningMemoryScenarioTest extends MemoryFixture {
         DeliverLateSignalRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setWorkflowId(workflowId)
+            .setOverrideStop(true)
             .setInputId(InputIds.forSignal(requireNonNull(signalIdsByWorkflowId.get(workflowId))));
     return central
         .getClient()

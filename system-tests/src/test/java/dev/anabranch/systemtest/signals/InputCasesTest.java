@@ -169,6 +169,7 @@ class InputCasesTest extends ThreeSiteFixture {
                 .setNamespace(Scenario.NAMESPACE)
                 .setWorkflowId(WORKFLOW_ID)
                 .setInputId(InputIds.forSignal(stranded))
+                .setOverrideStop(true)
                 .build());
     central.startWorker();
 
@@ -193,6 +194,7 @@ class InputCasesTest extends ThreeSiteFixture {
             .setNamespace(Scenario.NAMESPACE)
             .setWorkflowId(WORKFLOW_ID)
             .setInputId(listLateSignals(west).getFirst().getInput().getReceipt().getInputId())
+            .setOverrideStop(true)
             .build();
     central.getClient().call(AdminServiceGrpc.getDeliverLateSignalMethod(), delivery);
     central.startWorker();

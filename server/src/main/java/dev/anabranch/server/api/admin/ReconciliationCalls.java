@@ -189,6 +189,7 @@ final class ReconciliationCalls {
             .setNamespaceId(getNamespaceId(request.getNamespace()))
             .setWorkflowId(request.getWorkflowId())
             .setInputId(request.getInputId())
+            .setOverrideStop(request.getOverrideStop())
             .build(),
         context.getReplyTime());
   }

@@ -31,6 +31,7 @@ import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.leader.workflow.WorkflowMethods;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
@@ -264,6 +265,7 @@ public final class WorkflowRouter {
     private final long startNanos = runtime.getClock().getMonotonicNanos();
     private final CompletableFuture<WorkflowReply> result = new CompletableFuture<>();
     private Duration retryDelay = RETRY_BACKOFF.minDelay();
+    private boolean mayHaveWritten;
 
     RoutedCall(
         WorkflowMethod<?, ?> method, WorkflowKey key, ByteString request, CallContext context) {
@@ -451,6 +453,7 @@ public final class WorkflowRouter {
 
     private void handleFailure(List<PollClaim> claims, ApiException error) {
       if (error.getCode() == Code.UNAVAILABLE || error.getCode() == Code.INTERNAL) {
+        mayHaveWritten |= !error.getStatus().getMessage().endsWith(Confirmations.NO_EFFECT_SUFFIX);
         claims.forEach(claim -> claim.recoverTask(key.workflowId()));
         envelope.setIsRetry(true);
       } else {
@@ -485,8 +488,12 @@ public final class WorkflowRouter {
           && context.getReplyTime().compareTo(retryDelay.plus(RETRY_BACKOFF.maxDelay())) > 0;
     }
 
-    private static ApiException createUnavailableError(ApiException cause) {
-      return new ApiException(Code.UNAVAILABLE, cause.getStatus().getMessage());
+    /** A leader knows only its own attempt, and the client's call consists of all of them. */
+    private ApiException createUnavailableError(ApiException cause) {
+      String message = cause.getStatus().getMessage();
+      return new ApiException(
+          Code.UNAVAILABLE,
+          mayHaveWritten ? message.replace(Confirmations.NO_EFFECT_SUFFIX, "") : message);
     }
   }
 }

@@ -73,7 +73,7 @@ public final class UpdateCalls {
                   request ->
                       StartHandler.terminatesOpenRun(request.getOperations(0).getStartWorkflow())
                           ? RequestPolicy.REPLACING_START
-                          : RequestPolicy.CONTROL_OPERATION)
+                          : RequestPolicy.UPDATE_WITH_START)
               .withMaxWait(MAX_WAIT);
 
   private final WorkflowRouter router;

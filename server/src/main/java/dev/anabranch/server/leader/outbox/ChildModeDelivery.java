@@ -78,6 +78,8 @@ final class ChildModeDelivery {
   private Optional<DeliverMessageResponse> applyCommand(WorkflowTransaction update) {
     Decision decision = update.getDecision();
     OutboxSender.requireVersion(decision, failoverVersion);
+    // The descendants of a closed orphan must not run until the lost sites return.
+    update.permitRollbackOfStart();
     if (ChildModes.receiveCommand(decision, command, update::findInput)) {
       decision.claimVersion();
       return Optional.empty();

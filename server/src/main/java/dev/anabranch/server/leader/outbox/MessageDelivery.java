@@ -57,6 +57,9 @@ final class MessageDelivery {
   private final WorkflowMessage message;
   private final WorkflowKey key;
 
+  /** The start or reset whose confirmation the message has awaited, or empty. */
+  private String admittedOriginRunId = "";
+
   MessageDelivery(Partition partition, DeliverMessageRequest request) {
     this.partition = partition;
     this.request = request;
@@ -82,7 +85,14 @@ final class MessageDelivery {
       return completedFuture(null);
     }
     return partition
-        .updateWorkflow(key, update -> Optional.ofNullable(claimUnconfirmedStart(update)))
+        .updateWorkflow(
+            key,
+            update -> {
+              if (stopsOpenRun(update)) {
+                admittedOriginRunId = getOriginRunId(update.getDecision());
+              }
+              return Optional.ofNullable(claimUnconfirmedStart(update));
+            })
         .thenCompose(
             awaitedId ->
                 awaitedId.isEmpty()
@@ -97,10 +107,7 @@ final class MessageDelivery {
   private @Nullable TransitionId claimUnconfirmedStart(WorkflowTransaction update) {
     Decision decision = update.getDecision();
     OutboxSender.requireVersion(decision, request.getFailoverVersion());
-    boolean stopsRun =
-        isTerminatingStart()
-            || (MessageReceiver.isStop(message) && MessageReceiver.isTarget(decision, message));
-    if (!stopsRun || !decision.hasOpenRun() || OutboxSender.isTailArriving(update)) {
+    if (!stopsOpenRun(update)) {
       return null;
     }
     TransitionId awaitedId = update.findAwaitedId(decision.getRun().getFirstTransitionId());
@@ -108,6 +115,28 @@ final class MessageDelivery {
       decision.claimVersion();
     }
     return awaitedId;
+  }
+
+  private boolean stopsOpenRun(WorkflowTransaction update) {
+    Decision decision = update.getDecision();
+    boolean stopsRun =
+        isTerminatingStart()
+            || (MessageReceiver.isStop(message) && MessageReceiver.isTarget(decision, message));
+    return stopsRun && decision.hasOpenRun() && !OutboxSender.isTailArriving(update);
+  }
+
+  /**
+   * Returns whether the message names a chain whose start it has not awaited. A site that lacks a
+   * later run of that chain, or the target of any other message, refuses no repetition.
+   */
+  private boolean requiresAdmission(Decision decision) {
+    return !isTerminatingStart()
+        && MessageReceiver.namesChain(message)
+        && !admittedOriginRunId.equals(getOriginRunId(decision));
+  }
+
+  private static String getOriginRunId(Decision decision) {
+    return decision.getRun().getOrigin().getLineage().getOriginRunId();
   }
 
   private CompletableFuture<List<WorkflowInput>> readLateSignals() {
@@ -197,7 +226,8 @@ final class MessageDelivery {
     if (OutboxSender.isTailArriving(update)) {
       return DEFERRAL.toBuilder();
     }
-    if (claimUnconfirmedStart(update) != null) {
+    OutboxSender.requireVersion(decision, request.getFailoverVersion());
+    if (requiresAdmission(decision) && claimUnconfirmedStart(update) != null) {
       throw new ApiException(
           Code.UNAVAILABLE,
           "The start of workflow %s is not confirmed.".formatted(key.workflowId()));
@@ -216,6 +246,10 @@ final class MessageDelivery {
         return DEFERRAL.toBuilder();
       }
       recordFailure(update, canTailWin);
+      if (message.hasChildResultEvent() && update.isTipConfirmed()) {
+        // The record is needed only if the parent's close rolls back.
+        update.discardRollbackOfStart();
+      }
     }
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
     if (!decision.getState().hasTipId()) {
@@ -224,7 +258,9 @@ final class MessageDelivery {
     if (!isConfirmed(decision.getState().getTipId())) {
       decision.claimVersion();
     }
-    return response.setUnreplicatedId(decision.getState().getTipId());
+    return update.discardRollbackOfStart()
+        ? DEFERRAL.toBuilder()
+        : response.setUnreplicatedId(decision.getState().getTipId());
   }
 
   private MessageReply receiveMessage(WorkflowTransaction update, Optional<RunState> closedRun) {

@@ -17,8 +17,10 @@ import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,7 @@ final class OutboxDispatcher implements GroupLeader {
   private final NodeRuntime runtime;
   private final Map<WorkflowKey, OutboxSender> senders = new HashMap<>();
   private final Multiset<String> senderNamespaceIds = HashMultiset.create();
+  private final Set<String> retainedMessageIds = new HashSet<>();
 
   /** The namespaces with a scan in progress or scheduled, and whether another must follow it. */
   private final Map<String, Boolean> scans = new HashMap<>();
@@ -61,7 +64,11 @@ final class OutboxDispatcher implements GroupLeader {
     partition.addStateListener(dispatcher::handleStateChange);
     partition
         .getWriteLease()
-        .addWritableListener(namespaceId -> dispatcher.requestScan(namespaceId, Duration.ZERO));
+        .addWritableListener(
+            namespaceId -> {
+              dispatcher.retainedMessageIds.clear();
+              dispatcher.requestScan(namespaceId, Duration.ZERO);
+            });
     return dispatcher;
   }
 
@@ -101,7 +108,12 @@ final class OutboxDispatcher implements GroupLeader {
       }
       sender =
           new OutboxSender(
-              partition, client, runtime, key, isComplete -> removeSender(key, isComplete));
+              partition,
+              client,
+              runtime,
+              key,
+              retainedMessageIds,
+              isComplete -> removeSender(key, isComplete));
       senders.put(key, sender);
       senderNamespaceIds.add(key.namespaceId());
     }

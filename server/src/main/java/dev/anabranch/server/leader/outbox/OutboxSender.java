@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,6 +39,8 @@ import org.slf4j.event.Level;
  *
  * <ol>
  *   <li>A message leaves only after the sender's branch has committed at the current version (R4).
+ *       An unknown workflow with a confirmed tip is not written: its messages leave, and stay in
+ *       its outbox until it is known.
  *   <li>A message leaves only after that branch is confirmed (R9), unless it terminates an orphan.
  *   <li>Messages to one workflow ID are delivered in the order in which they were enqueued.
  *   <li>Its reply is recorded, and it leaves the outbox, only after its effect is confirmed.
@@ -64,6 +67,9 @@ final class OutboxSender {
   private final Consumer<Boolean> stopListener;
   private final ChildResultLookup resultLookup;
 
+  /** The IDs of the delivered messages that unknown workflows of the partition still hold. */
+  private final Set<String> retainedMessageIds;
+
   /** The messages that this sender has begun, by ID. */
   private final Map<String, WorkflowMessage> begunMessages = new HashMap<>();
 
@@ -85,7 +91,9 @@ final class OutboxSender {
       OutboxClient client,
       NodeRuntime runtime,
       WorkflowKey key,
+      Set<String> retainedMessageIds,
       Consumer<Boolean> stopListener) {
+    this.retainedMessageIds = retainedMessageIds;
     this.partition = partition;
     this.client = client;
     this.runtime = runtime;
@@ -129,7 +137,16 @@ final class OutboxSender {
       return new ClaimedOutbox(List.of(), TransitionIds.NONE);
     }
     List<WorkflowMessage> messages = decision.getState().getOutboxList();
+    if (update.isWorkflowUnknown() && update.isTipConfirmed()) {
+      isComplete &= messages.isEmpty();
+      return new ClaimedOutbox(
+          messages.stream().filter(each -> !retainedMessageIds.contains(each.getId())).toList(),
+          decision.getState().getTipId());
+    }
     if (!messages.isEmpty()) {
+      messages.forEach(message -> retainedMessageIds.remove(message.getId()));
+      // Only a descendant confirms this close, and open workflows can be waiting for it.
+      update.permitRollbackOfStart();
       decision.claimVersion();
     }
     return new ClaimedOutbox(messages, decision.getState().getTipId());
@@ -237,7 +254,7 @@ final class OutboxSender {
       // A repetition must not contradict the recorded failure.
       return completedFuture(true);
     }
-    return updateSender(decision -> Outbox.recordReply(decision, message, reply))
+    return updateSender(update -> Outbox.recordReply(update.getDecision(), message, reply))
         .thenCompose(_ -> confirmation.get().exceptionally(_ -> false));
   }
 
@@ -250,20 +267,24 @@ final class OutboxSender {
   private CompletableFuture<Void> confirmMessage(
       WorkflowMessage message, DeliverMessageResponse response) {
     return updateSender(
-            decision -> {
-              Outbox.recordReply(decision, message, response.getReply());
-              Outbox.confirmMessage(decision, message, response.getEffectId());
+            update -> {
+              Outbox.recordReply(update.getDecision(), message, response.getReply());
+              Outbox.confirmMessage(update.getDecision(), message, response.getEffectId());
+              if (update.canRollBackStart()) {
+                retainedMessageIds.add(message.getId());
+              }
             })
         .thenRun(() -> begunMessages.remove(message.getId(), message));
   }
 
-  private CompletableFuture<Void> updateSender(Consumer<Decision> handler) {
+  private CompletableFuture<Void> updateSender(Consumer<WorkflowTransaction> handler) {
     return partition
         .updateWorkflow(
             key,
             update -> {
               requireVersion(update.getDecision(), failoverVersion);
-              handler.accept(update.getDecision());
+              handler.accept(update);
+              isComplete &= !update.discardRollbackOfStart();
               return true;
             })
         .thenApply(_ -> null);

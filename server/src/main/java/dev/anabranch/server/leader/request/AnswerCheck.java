@@ -9,13 +9,12 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
-import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.UnknownWorkflows;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.store.WorkflowKey;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -24,9 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The decision that follows a handler's outcome, and writes what makes that outcome final.
  *
- * <p>A workflow is <em>unknown</em> if it has no open run, and a stranded tail can still win. That
- * tail can hold an acknowledged start, which any transition of this site would roll back. So only a
- * stop writes to an unknown workflow, and any other refusal becomes {@code UNAVAILABLE}.
+ * <p>An outcome that a stranded start would contradict becomes {@code UNAVAILABLE}. See {@link
+ * UnknownWorkflows}.
  */
 record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransaction update) {
   /**
@@ -68,14 +66,13 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
     Code code = outcome.getCode();
     boolean hasSameTip = decision.getParentState().getTipId().equals(observation.tipId());
     boolean needsStopMarker =
-        policy.stopKind() == RequestPolicy.StopKind.STOP
+        policy.isStop()
             && stopResponse != null
             && observation.isReconciling()
-            && (code == Code.OK || code == Code.NOT_FOUND)
+            && (code == Code.NOT_FOUND || (code == Code.OK && !isRepeatedStop()))
             && decision.getContext().formatVersion() >= FormatVersions.VERSION_4
             && policy.target().selectsRun(decision.getRun())
-            && !isNamedCloseFinal()
-            && !(code == Code.NOT_FOUND && isNamedCloseAfterTails());
+            && !isNamedCloseFinal();
     if (observation.failoverVersion() != decision.getFailoverVersion()
         || !(TransitionIds.isNone(observation.tipId())
             || update.isOnWinningBranch(observation.tipId()))
@@ -85,6 +82,7 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
     }
     Outcome<R> finalOutcome = outcome;
     if (needsStopMarker && !decision.hasOpenRun()) {
+      boolean keepsOutcome = code == Code.OK || isNamedCloseAfterTails();
       decision.setControlOperation(true);
       if (code != Code.OK
           && !stopInputId.isEmpty()
@@ -93,7 +91,7 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
       } else {
         StopMarkers.recordStop(decision);
       }
-      if (code != Code.OK) {
+      if (!keepsOutcome) {
         finalOutcome = new Outcome.Response<>(Objects.requireNonNull(stopResponse).get());
       }
     } else if (outcome instanceof Outcome.Refusal<R>(ApiException error)
@@ -149,15 +147,15 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
 
   /** Returns whether the request names a chain that had closed before every stranded tail began. */
   private boolean isNamedCloseFinal() {
-    Decision decision = update.getDecision();
-    long tipVersion = decision.getState().getTipId().getFailoverVersion();
-    List<Long> awaitedVersions =
-        partition.getLagWindows().listAwaitedVersions(update.getKey().namespaceId());
-    return policy.target().namesRun(decision.getRun())
-        && !decision.hasOpenRun()
-        && !update.mayHavePendingInputs()
-        && !awaitedVersions.isEmpty()
-        && tipVersion <= Collections.min(awaitedVersions);
+    return policy.target().namesRun(update.getDecision().getRun()) && update.isClosedBeforeTails();
+  }
+
+  /**
+   * Returns whether a stop that has succeeded without a marker is a retry, whose marker would cover
+   * requests that followed its first attempt.
+   */
+  private boolean isRepeatedStop() {
+    return policy.stopKind() == RequestPolicy.StopKind.CANCELLATION || isWorkflowUnknown();
   }
 
   /** Returns whether the request names a chain whose close wins over every stranded tail. */
@@ -186,18 +184,10 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
     return occurrence != null && !SignalHandler.isLate(occurrence);
   }
 
-  private ApiException createUnknownWorkflowError() {
+  ApiException createUnknownWorkflowError() {
     partition
         .getStepMetrics()
         .countUnknownWorkflowCall(update.getDecision().getContext().namespaceName());
-    return new ApiException(
-        Code.UNAVAILABLE,
-        ("Workflow %s has no open run at this site, but the lag window of %s is open, so its start can still arrive."
-                + " Repeat the request with the same request ID, or use signal-with-start."
-                + " This ends when the earlier site returns or is retired, or after the namespace's --unknown-workflow-timeout.")
-            .formatted(
-                update.getKey().workflowId(),
-                partition.getLagWindows().describeLastFailover(update.getKey().namespaceId())),
-        RetryAtClient.getDefaultInstance());
+    return UnknownWorkflows.createError(update.getKey(), partition.getLagWindows());
   }
 }

@@ -23,7 +23,7 @@ public record RunSelector(String runId, String firstRunId) {
         : firstRunId.equals(Runs.getFirstRunId(run));
   }
 
-  boolean selectsRun(RunState currentRun) {
+  public boolean selectsRun(RunState currentRun) {
     return equals(CURRENT_RUN) || namesRun(currentRun);
   }
 }

@@ -6,6 +6,8 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Admit: it writes nothing until a standby is current, and until the start of the current run
- *       is confirmed. Every later active site therefore knows the chain to which it applies.
+ *       is confirmed. Every later active site therefore knows the chain to which it applies. It
+ *       waits once, also if another chain begins meanwhile.
  *   <li>Claim: if the run is open, its branch is extended under the current version. An earlier
  *       attempt in a stranded tail then loses, so a refusal is true.
  *   <li>Decide: the handler runs. Its transitions are barriers for the workflow's later activities.
@@ -48,6 +51,7 @@ public final class WorkflowRequest {
   /** The start or reset whose chain the control operation may change. Null before admission. */
   private @Nullable String admittedOriginRunId;
 
+  private boolean hasWritten;
   private boolean hasStopMarker;
   private String stopInputId = "";
 
@@ -77,7 +81,7 @@ public final class WorkflowRequest {
     if (policy.isConfirmed()) {
       return waiter
           .awaitCurrentStandby()
-          .thenCompose(_ -> partition.updateWorkflow(key, this::admitOperation))
+          .thenCompose(_ -> submitDecision(List.of(), this::admitOperation))
           .thenCompose(waiter::awaitConfirmedStart)
           .thenCompose(_ -> confirmOutcome(handler, stopResponse));
     }
@@ -103,13 +107,30 @@ public final class WorkflowRequest {
   /** Like {@link Partition#updateWorkflow}, for a decision of the request's handler. */
   public <R> CompletableFuture<R> updateWorkflow(
       List<String> inputIds, Function<WorkflowTransaction, R> handler) {
-    return partition.updateWorkflow(
-        key,
+    return submitDecision(
         inputIds,
         update ->
             admittedOriginRunId == null
                 ? decideAndObserveRefusal(update, handler)
                 : decideControlOperation(update, handler));
+  }
+
+  private <R> CompletableFuture<R> submitDecision(
+      List<String> inputIds, Function<WorkflowTransaction, R> handler) {
+    return partition.updateWorkflow(
+        key,
+        inputIds,
+        update -> {
+          if (policy.permitsRollbackOfStart()) {
+            update.permitRollbackOfStart();
+          }
+          R result = handler.apply(update);
+          if (update.canRollBackStart()) {
+            // Unlike the pipeline's error, this one counts as a failed call.
+            throw new AnswerCheck(partition, policy, update).createUnknownWorkflowError();
+          }
+          return result;
+        });
   }
 
   /** Declares that the outcome derives from a state that the handler read after its decisions. */
@@ -157,15 +178,18 @@ public final class WorkflowRequest {
       WorkflowTransaction update, Function<WorkflowTransaction, R> handler) {
     Decision decision = update.getDecision();
     String originRunId = getOriginRunId(decision.getParentState());
-    if (Objects.requireNonNull(observation).failoverVersion() != decision.getFailoverVersion()
-        || !(originRunId.isEmpty() || originRunId.equals(admittedOriginRunId))) {
+    Observation earlierObservation = Objects.requireNonNull(observation);
+    boolean isAdmittedChain = originRunId.isEmpty() || originRunId.equals(admittedOriginRunId);
+    if (earlierObservation.failoverVersion() != decision.getFailoverVersion()
+        || (!isAdmittedChain && hasWritten)) {
       throw AnswerCheck.createChangeError(key);
     }
     Observation parentObservation = recordObservation(update);
     boolean isStop =
         switch (policy.stopKind()) {
           case NONE -> false;
-          case STOP -> decision.hasOpenRun() && policy.target().selectsRun(decision.getRun());
+          case STOP, CANCELLATION ->
+              decision.hasOpenRun() && policy.target().selectsRun(decision.getRun());
           case REPLACEMENT -> true;
         };
     int earlierRecordCount = decision.getRecordCount();
@@ -175,22 +199,48 @@ public final class WorkflowRequest {
       decision.setControlOperation(false);
       return result;
     }
+    if (!isAdmittedChain && policy.requiresKnownChain()) {
+      checkWriteToLaterChain(decision, earlierObservation);
+    }
+    hasWritten = true;
     // A start could precede the marker that AnswerCheck writes for a closed run.
     isStop |=
-        policy.stopKind() == RequestPolicy.StopKind.STOP
+        policy.isStop()
             && parentObservation.isReconciling()
             && decision.getContext().formatVersion() >= FormatVersions.VERSION_4
             && policy.target().selectsRun(decision.getRun());
     // The retry of a replacing start can write a receipt, and replaces nothing.
-    if (isStop
-        && (policy.stopKind() == RequestPolicy.StopKind.STOP
-            || !originRunId.equals(getOriginRunId(decision.getState())))) {
+    if (isStop && (policy.isStop() || !originRunId.equals(getOriginRunId(decision.getState())))) {
       StopMarkers.recordStop(decision);
       hasStopMarker = true;
     }
     admittedOriginRunId = getOriginRunId(decision.getState());
     observation = parentObservation.withTipId(decision.getContext().transitionId());
     return result;
+  }
+
+  /**
+   * Throws unless the decision may stand, although its chain began after {@code admission} and can
+   * be unconfirmed. Another wait would find yet another chain.
+   */
+  private void checkWriteToLaterChain(Decision decision, Observation admission) {
+    WorkflowState parent = decision.getParentState();
+    boolean followsClose =
+        policy.canTargetBeStranded()
+            && (!admission.isReconciling() || admission.isClaimed())
+            && !TransitionIds.isAfter(parent.getStopId(), admission.tipId());
+    if (!getOriginRunId(parent).equals(Runs.getFirstRunId(parent.getRun()))) {
+      // A reset has begun the chain. That is a control operation, which takes a round trip itself.
+      throw AnswerCheck.createChangeError(key);
+    }
+    // A reset does not depend on the chain that it replaces, nor does the stop of an earlier run.
+    boolean isIndependent =
+        !getOriginRunId(parent).equals(getOriginRunId(decision.getState()))
+            || (policy.isStop() && !policy.target().selectsRun(parent.getRun()));
+    if (!isIndependent) {
+      // The request takes its turn between the two chains, when no run was open.
+      throw followsClose ? Errors.createRunClosed() : AnswerCheck.createChangeError(key);
+    }
   }
 
   private <R> CompletableFuture<R> confirmOutcome(
@@ -200,8 +250,7 @@ public final class WorkflowRequest {
         .handle(Outcome::fromResult)
         .thenCompose(
             outcome ->
-                partition.updateWorkflow(
-                    key,
+                submitDecision(
                     AnswerCheck.listInputIds(policy, stopInputId),
                     update ->
                         new AnswerCheck(partition, policy, update)

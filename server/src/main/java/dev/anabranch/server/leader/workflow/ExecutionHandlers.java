@@ -20,7 +20,9 @@ import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.leader.request.RunSelector;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.UnknownWorkflows;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.history.HistoryPage;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -183,24 +185,23 @@ final class ExecutionHandlers {
         clientRequest.getRequestId().isEmpty()
             ? clientRequest.toBuilder().setRequestId(call.getCallId()).build()
             : clientRequest;
-    String runId = request.getWorkflowExecution().getRunId();
+    RunSelector target =
+        new RunSelector(request.getWorkflowExecution(), request.getFirstExecutionRunId());
     call.setStopInputId(InputIds.forCancel(request.getRequestId()));
     return call.updateWorkflow(
             CancelHandler.listInputIds(request.getRequestId()),
             update -> {
               boolean isDuplicate =
                   CancelHandler.isDuplicate(update::findInput, request.getRequestId());
-
               // A refusal is recorded, so the decision must not throw for a run that may exist.
-              boolean namesOtherRun =
-                  !runId.isEmpty()
-                      && request.getFirstExecutionRunId().isEmpty()
-                      && !runId.equals(update.getDecision().getRun().getRunId())
-                      && !isDuplicate;
-              if (!namesOtherRun) {
-                CancelHandler.requestCancel(update.getDecision(), request, isDuplicate);
+              if (!isDuplicate && !target.selectsRun(update.getDecision().getRun())) {
+                return true;
               }
-              return namesOtherRun;
+              CancelHandler.requestCancel(update.getDecision(), request, isDuplicate);
+              if (!target.equals(RunSelector.CURRENT_RUN) && update.isClosedBeforeTails()) {
+                update.discardRollbackOfStart();
+              }
+              return false;
             })
         .thenCompose(
             namesOtherRun ->
@@ -208,40 +209,54 @@ final class ExecutionHandlers {
         .thenApply(_ -> RequestCancelWorkflowExecutionResponse.getDefaultInstance());
   }
 
-  private static RequestCancelWorkflowExecutionRequest omitRunId(
+  private static RequestCancelWorkflowExecutionRequest omitRunIds(
       RequestCancelWorkflowExecutionRequest request) {
     return request.toBuilder()
         .setWorkflowExecution(request.getWorkflowExecution().toBuilder().clearRunId())
+        .clearFirstExecutionRunId()
         .build();
   }
 
   /**
-   * The engine knows only the current run, and cancelling any closed run succeeds. A run whose
-   * start rolled back stands for its chain, as it does for a cancellation that rolled back with it.
+   * The engine knows only the current run, and cancelling any closed run by its ID succeeds. A run
+   * whose start rolled back stands for its chain, as it does for a cancellation that rolled back
+   * with it.
    */
   private static CompletableFuture<Boolean> cancelEarlierRun(
       LeaderCall call, RequestCancelWorkflowExecutionRequest request) {
+    boolean namesChain = !request.getFirstExecutionRunId().isEmpty();
     return call.getPartition()
-        .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
+        .readRun(
+            call.getKey(),
+            namesChain
+                ? request.getFirstExecutionRunId()
+                : request.getWorkflowExecution().getRunId())
         .thenCompose(
             run ->
                 call.updateWorkflow(
                     CancelHandler.listInputIds(request.getRequestId()),
                     update -> {
+                      Decision decision = update.getDecision();
                       boolean isDuplicate =
                           CancelHandler.isDuplicate(update::findInput, request.getRequestId());
-                      if (CancelHandler.isLostRunOfCurrentChain(update.getDecision(), run)) {
-                        CancelHandler.requestCancel(
-                            update.getDecision(), omitRunId(request), isDuplicate);
-                      } else if (Runs.isOpen(run) || isDuplicate) {
-                        CancelHandler.requestCancel(update.getDecision(), request, isDuplicate);
-                      } else if (CancelHandler.isLostRun(run) && update.mayHavePendingInputs()) {
+                      if (CancelHandler.isLostRunOfCurrentChain(decision, run)) {
+                        CancelHandler.requestCancel(decision, omitRunIds(request), isDuplicate);
+                      } else if (!isDuplicate
+                          && CancelHandler.isLostRun(run)
+                          && update.mayHavePendingInputs()) {
                         throw new ApiException(
                             Code.UNAVAILABLE,
                             "The start of run %s has rolled back, and inputs that can start it again await their re-injection."
                                 .formatted(run.getRunId()));
+                      } else if (Runs.isOpen(run) || isDuplicate || namesChain) {
+                        CancelHandler.requestCancel(decision, request, isDuplicate);
                       } else {
-                        CancelHandler.recordCancelOfClosedRun(update.getDecision(), request, run);
+                        CancelHandler.recordCancelOfClosedRun(decision, request, run);
+                        // No tail can reopen a run that another has followed.
+                        if (!CancelHandler.isLostRun(run)
+                            && !run.getRunId().equals(decision.getRun().getRunId())) {
+                          update.discardRollbackOfStart();
+                        }
                       }
                       return true;
                     }));
@@ -318,6 +333,37 @@ final class ExecutionHandlers {
 
   private static CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(
       LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
+    boolean awaitsStrandedRun =
+        request.getWaitNewEvent()
+            && call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
+    return readHistory(call, request)
+        .exceptionallyCompose(
+            failure ->
+                awaitsStrandedRun
+                        && ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                        && call.hasStayedWritable()
+                    ? rereadUnlessStranded(call, request)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A client takes {@code NOT_FOUND} for the end of the workflow whose result it awaits. */
+  private static CompletableFuture<GetWorkflowExecutionHistoryResponse> rereadUnlessStranded(
+      LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
+    Partition partition = call.getPartition();
+    return partition
+        .updateWorkflow(call.getKey(), WorkflowTransaction::canStartArrive)
+        .thenCompose(
+            canStartArrive -> {
+              if (canStartArrive) {
+                throw UnknownWorkflows.createError(call.getKey(), partition.getLagWindows());
+              }
+              // The tail can have arrived since the first read.
+              return readHistory(call, request);
+            });
+  }
+
+  private static CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
+      LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
     Partition partition = call.getPartition();
     String namespaceId = call.getKey().namespaceId();
     if (!request.getWaitNewEvent()) {
@@ -337,14 +383,13 @@ final class ExecutionHandlers {
         .thenApply(HistoryPage::buildResponse);
   }
 
-  /** Returns whether the response has a result, or can be for a worker, which names its run. */
+  /** Returns whether the response has a result, or events of a run that the request names. */
   private static boolean needsWinningBranch(
       GetWorkflowExecutionHistoryRequest request, RunState run) {
-    boolean awaitsResult =
-        request.getWaitNewEvent()
-            || request.getHistoryEventFilterType()
-                == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
-    return run.hasCloseEvent() || (!awaitsResult && !request.getExecution().getRunId().isEmpty());
+    boolean omitsEvents =
+        request.getHistoryEventFilterType()
+            == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
+    return run.hasCloseEvent() || (!omitsEvents && !request.getExecution().getRunId().isEmpty());
   }
 
   private static CompletableFuture<GetWorkflowExecutionHistoryReverseResponse> getHistoryReverse(
@@ -355,7 +400,7 @@ final class ExecutionHandlers {
             call.getKey().namespaceId(),
             request,
             run -> {
-              if (run.hasCloseEvent()) {
+              if (run.hasCloseEvent() || !request.getExecution().getRunId().isEmpty()) {
                 call.setSourceRun(run);
               }
             });

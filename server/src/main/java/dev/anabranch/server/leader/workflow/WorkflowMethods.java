@@ -85,7 +85,7 @@ public final class WorkflowMethods {
           forGrpcMethod(WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(), CLIENT_WRITE)
               .withPolicy(
                   request ->
-                      RequestPolicy.forStop(
+                      RequestPolicy.forCancellation(
                           new RunSelector(
                               request.getWorkflowExecution(), request.getFirstExecutionRunId())));
   public static final WorkflowMethod<

@@ -128,7 +128,7 @@ final class PartitionConfirmations implements Confirmations {
         () ->
             new ApiException(
                 Code.UNAVAILABLE,
-                "This request needs a second site, and no standby site is within %d s of the active one. This attempt had no effect."
-                    .formatted(MAX_CONFIRMATION_LAG.toSeconds())));
+                "This request needs a second site, and no standby site is within %d s of the active one.%s"
+                    .formatted(MAX_CONFIRMATION_LAG.toSeconds(), NO_EFFECT_SUFFIX)));
   }
 }

@@ -5,19 +5,26 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.RetentionPeriods;
+import dev.anabranch.server.partition.UnknownWorkflows;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.context.StateChange;
 import dev.anabranch.server.partition.store.PartitionTable;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Indexes closed runs by close time at every site, and deletes them at the active site when the
  * namespace's retention has passed. A change of retention therefore applies to all closed runs. If
- * the namespace has an archive, a run stays until it is archived.
+ * the namespace has an archive, a run stays until it is archived. The runs of an unknown workflow
+ * stay until it is known.
  */
 final class RunExpiry implements RowSweep.RowHandler {
   private static final int DELETION_COST = 8;
@@ -25,6 +32,10 @@ final class RunExpiry implements RowSweep.RowHandler {
   private final WorkflowStore store;
   private final PartitionArchiver archiver;
   private final RowSweep sweep;
+  private final Map<String, Deferral> deferralsByNamespaceId = new LinkedHashMap<>();
+
+  /** The first row that a sweep has passed because a tail of one of {@code versions} can win. */
+  private record Deferral(RunRow firstRow, List<Long> versions) {}
 
   RunExpiry(WorkflowStore store, PartitionArchiver archiver) {
     this.store = store;
@@ -50,10 +61,17 @@ final class RunExpiry implements RowSweep.RowHandler {
   }
 
   List<String> listPendingNamespaceIds() {
-    return sweep.listPendingNamespaceIds();
+    return Stream.concat(
+            sweep.listPendingNamespaceIds().stream(), deferralsByNamespaceId.keySet().stream())
+        .toList();
   }
 
   void sweepNamespace(String namespaceId) {
+    Deferral deferral = deferralsByNamespaceId.get(namespaceId);
+    if (deferral != null && !listProtectedVersions(namespaceId).containsAll(deferral.versions())) {
+      deferralsByNamespaceId.remove(namespaceId);
+      sweep.returnToRow(namespaceId, deferral.firstRow().buildKey());
+    }
     if (store.getWriteLease().isWritable(namespaceId)) {
       sweep.sweepNamespace(namespaceId);
     }
@@ -97,9 +115,41 @@ final class RunExpiry implements RowSweep.RowHandler {
         .thenCompose(_ -> store.deleteRun(row.workflow(), row.runId(), row::matchesRun))
         .thenApply(_ -> true)
         .exceptionallyCompose(
-            failure ->
-                ApiException.fromFailure(failure).hasDetail(NamespaceNotActiveFailure.class)
-                    ? CompletableFuture.completedFuture(false)
-                    : CompletableFuture.failedFuture(failure));
+            failure -> {
+              ApiException error = ApiException.fromFailure(failure);
+              if (error.hasDetail(RetryAtClient.class)) {
+                return completedFuture(deferRow(row));
+              }
+              return error.hasDetail(NamespaceNotActiveFailure.class)
+                  ? completedFuture(false)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  /** Returns whether the sweep continues behind {@code row}, whose workflow is unknown. */
+  private boolean deferRow(RunRow row) {
+    String namespaceId = row.workflow().namespaceId();
+    List<Long> versions = listProtectedVersions(namespaceId);
+    if (versions.isEmpty()) {
+      return false;
+    }
+    deferralsByNamespaceId.merge(
+        namespaceId,
+        new Deferral(row, versions),
+        (earlier, _) ->
+            new Deferral(
+                Arrays.compareUnsigned(row.buildKey(), earlier.firstRow().buildKey()) < 0
+                    ? row
+                    : earlier.firstRow(),
+                Stream.concat(earlier.versions().stream(), versions.stream()).distinct().toList()));
+    return true;
+  }
+
+  private List<Long> listProtectedVersions(String namespaceId) {
+    NamespaceRecord namespace = store.getContext().getDirectory().findById(namespaceId);
+    return namespace == null
+        ? List.of()
+        : UnknownWorkflows.listProtectedVersions(
+            store.getLagWindows(), namespaceId, namespace.getSettings());
   }
 }

@@ -155,7 +155,7 @@ record TransitionPurge(
       // The delivery of a late signal is a copy, and leaves the signal's row.
       boolean mayHaveRow =
           input.getReceipt().getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED
-              || !input.getReceipt().getOriginId().equals(transition.getId());
+              || RequestRows.createOccurrence(transition, input).getReinjected();
       if (isWinning
           && mayHaveRow
           && !LateSignals.outlivesPurge(rows, inputId, winner, boundaryId)) {

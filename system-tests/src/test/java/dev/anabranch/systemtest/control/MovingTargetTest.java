@@ -1,0 +1,163 @@
+package dev.anabranch.systemtest.control;
+
+import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING;
+import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.rpc.Code;
+import dev.anabranch.simulator.client.RequestFactory;
+import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.worker.Step;
+import dev.anabranch.systemtest.fixture.ManualTasks;
+import dev.anabranch.systemtest.fixture.PaymentFixture;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A control operation waits once for a start, however quickly runs and chains follow. */
+class MovingTargetTest extends PaymentFixture {
+  private static final Duration ROUND_TRIP = Duration.ofMillis(150);
+  private static final Duration START_INTERVAL = Duration.ofMillis(10);
+  private static final Step SHORT_SLEEP = new Step.Sleep(Duration.ofMillis(30));
+  private static final String CHILD_QUEUE = "children";
+
+  private final RequestFactory requests = scenario.getRequests();
+
+  enum Operation {
+    REPLACE,
+    UPDATE_WITH_START,
+    CANCEL,
+    TERMINATE,
+    DELETE,
+    UPDATE
+  }
+
+  @BeforeEach
+  void setRoundTrips() {
+    scenario.getNetwork().setRoundTrip("east", "central", ROUND_TRIP);
+    scenario.getNetwork().setRoundTrip("east", "west", ROUND_TRIP);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void operationTakesTwoRoundTripsWhileSignalsRestartItsWorkflowId(Operation operation) {
+    east.startWorker();
+    restartWorkflow(ROUND_TRIP);
+
+    CompletableFuture<Code> code = sendOperation(operation);
+    restartWorkflow(ROUND_TRIP.multipliedBy(3));
+
+    assertThat(code).isDone();
+    assertThat(code.join())
+        .isIn(
+            switch (operation) {
+              case REPLACE, UPDATE_WITH_START, CANCEL, DELETE -> List.of(Code.OK);
+              case TERMINATE, UPDATE -> List.of(Code.OK, Code.NOT_FOUND);
+            });
+  }
+
+  @Test
+  void parentTerminatesAChildThatKeepsContinuingAsNew() {
+    east.getClient().startWorkflow("parent", AWAIT_RELEASE);
+    Command.Builder start = ManualTasks.createChildStart(WORKFLOW_ID, CHILD_QUEUE).toBuilder();
+    start
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setParentClosePolicy(ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE);
+    issueCommand(east, "parent", start.build());
+    long deadlineNanos = scenario.getScheduler().getNowNanos() + ROUND_TRIP.toNanos() * 4;
+
+    CompletableFuture<Code> close =
+        sendAttempt(
+            east,
+            WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+            requests.createTerminate("parent"));
+    while (scenario.getScheduler().getNowNanos() < deadlineNanos
+        && !describeRun(east, "").hasCloseTime()) {
+      continueChild();
+    }
+
+    assertThat(close).isCompletedWithValue(Code.OK);
+    assertThat(describeRun(east, "").getStatus())
+        .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED);
+  }
+
+  private void continueChild() {
+    ManualTasks.completeTask(
+        east.getClient(), CHILD_QUEUE, List.of(ManualTasks.createContinueAsNew()));
+    scenario.runFor(ROUND_TRIP.dividedBy(4));
+  }
+
+  /** Each chain ends after {@link #SHORT_SLEEP}, and the next signal starts another. */
+  private void restartWorkflow(Duration duration) {
+    for (long index = 0; index < duration.dividedBy(START_INTERVAL); index++) {
+      east.getClient()
+          .getChannel()
+          .sendCall(
+              WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+              requests.createSignalWithStart(WORKFLOW_ID, createInput(), "note"),
+              Duration.ofSeconds(10));
+      scenario.runFor(START_INTERVAL);
+    }
+  }
+
+  private CompletableFuture<Code> sendOperation(Operation operation) {
+    return switch (operation) {
+      case REPLACE ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+              createStart(WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING));
+      case UPDATE_WITH_START -> {
+        var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+        request
+            .addOperationsBuilder()
+            .setStartWorkflow(createStart(WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING));
+        request.addOperationsBuilder().setUpdateWorkflow(requests.createUpdate(WORKFLOW_ID, "add"));
+        yield sendAttempt(
+            east, WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request.build());
+      }
+      case CANCEL ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+              requests.createCancel(WORKFLOW_ID));
+      case TERMINATE ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+              requests.createTerminate(WORKFLOW_ID));
+      case DELETE ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+              requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, "")));
+      case UPDATE ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+              requests.createUpdate(WORKFLOW_ID, "add"));
+    };
+  }
+
+  private StartWorkflowExecutionRequest createStart(WorkflowIdConflictPolicy policy) {
+    return requests.createStart(WORKFLOW_ID, createInput()).toBuilder()
+        .setWorkflowIdConflictPolicy(policy)
+        .build();
+  }
+
+  private Payloads createInput() {
+    return scenario.getScripts().registerScript(List.of(SHORT_SLEEP));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.anabranch.systemtest.signals;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.systemtest.fixture.PaymentFixture;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The acknowledged delivery of a late signal survives a failover. */
+class StrandedLateSignalTest extends PaymentFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void strandedDeliveryIsReinjectedInItsOrder(boolean isByOperator) {
+    SignalWorkflowExecutionRequest signal = createLateSignal();
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.awaitReplication();
+    central.holdReplication();
+    String earlierId = sendSignal(central, "earlier");
+    if (isByOperator) {
+      deliverSignal(central, signal.getRequestId());
+    } else {
+      central.getClient().sendSignal(signal);
+    }
+    String laterId = sendSignal(central, "later");
+
+    west.getClient().failOverByForce();
+    String forkId = sendSignal(west, "fork");
+    finishScenario();
+
+    assertThat(getSignals(west)).containsExactly(forkId, earlierId, signal.getRequestId(), laterId);
+    assertThat(listLateSignalIds(west)).isEmpty();
+  }
+
+  @Test
+  void deliveryDoesNotUndoATermination() {
+    SignalWorkflowExecutionRequest signal = createLateSignal();
+
+    assertThat(
+            catchApiException(
+                () -> deliverSignal(central, signal.getRequestId(), /* overridesStop= */ false)))
+        .hasMessageContaining("--override-stop");
+
+    assertThat(describeRun(central, "").hasCloseTime()).isTrue();
+    assertThat(listLateSignalIds(central)).hasSize(1);
+  }
+
+  @Test
+  void deliveryThatResetsARunIsAnsweredOnceItIsConfirmed() {
+
+    SignalWorkflowExecutionRequest signal = createLateSignal();
+
+    deliverSignal(central, signal.getRequestId());
+    central.isolate();
+    west.getClient().failOverByForce();
+
+    assertThat(getSignals(west)).contains(signal.getRequestId());
+  }
+
+  private SignalWorkflowExecutionRequest createLateSignal() {
+    startReplicated(AWAIT_RELEASE);
+    scheduleCharges(east);
+    scenario.awaitReplication();
+    east.holdReplication();
+    SignalWorkflowExecutionRequest signal = east.getClient().signalWorkflow(WORKFLOW_ID, "paid");
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    finishScenario();
+    assertThat(listLateSignalIds(central)).hasSize(1);
+    return signal;
+  }
+}
