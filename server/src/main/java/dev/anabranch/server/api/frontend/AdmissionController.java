@@ -9,7 +9,6 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.partition.store.WorkflowKey;
-import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 
 /**
  * Bounds the workflow calls in progress on this node, and refuses the rest before they cost a
@@ -42,7 +40,6 @@ final class AdmissionController {
 
   private final NodeClock clock;
   private final OverloadDetector overloadDetector;
-  private final Supplier<List<String>> fullDiskNodes;
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicInteger longPollCount = new AtomicInteger();
   private final AtomicLong longPollBytes = new AtomicLong();
@@ -51,9 +48,7 @@ final class AdmissionController {
       new AtomicIntegerArray(WORKFLOW_COUNTER_COUNT);
   private final Map<String, NamespaceLimits> limitsByNamespace = new ConcurrentHashMap<>();
 
-  AdmissionController(
-      NodeClock clock, OverloadDetector overloadDetector, Supplier<List<String>> fullDiskNodes) {
-    this.fullDiskNodes = fullDiskNodes;
+  AdmissionController(NodeClock clock, OverloadDetector overloadDetector) {
     this.clock = clock;
     this.overloadDetector = overloadDetector;
   }
@@ -81,11 +76,9 @@ final class AdmissionController {
         totalBytes.get(),
         method.isLongPoll() ? MAX_LONG_POLL_BYTES : priority.getShare(MAX_REQUEST_BYTES));
     if (priority == CallPriority.START) {
-      checkDiskSpace();
       overloadDetector.checkStart(key, expectedQueues);
     }
     if (method.wakesWorkflow()) {
-      checkDiskSpace();
       overloadDetector.checkSignal(namespace.getId());
     }
     int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);
@@ -146,16 +139,6 @@ final class AdmissionController {
   void recordLatency(WorkflowMethod<?, ?> method, long latencyNanos) {
     if (CallPriority.forMethod(method) == CallPriority.TASK_RESULT) {
       overloadDetector.recordResultLatency(latencyNanos);
-    }
-  }
-
-  private void checkDiskSpace() {
-    List<String> nodeNames = fullDiskNodes.get();
-    if (!nodeNames.isEmpty()) {
-      throw Errors.createResourceExhausted(
-          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_PERSISTENCE_STORAGE_LIMIT,
-          "Starts, signals and updates are refused while the disks of the nodes %s are full"
-              .formatted(nodeNames));
     }
   }
 

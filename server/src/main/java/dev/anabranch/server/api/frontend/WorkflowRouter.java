@@ -118,8 +118,7 @@ public final class WorkflowRouter {
                 runtime.getRandom(),
                 matcher::getExpectedWaitMillis,
                 matcher.getBacklogWaits()::getSignaledWaitMillis,
-                writePressure),
-            topology::getFullDiskNodes);
+                writePressure));
   }
 
   /** Validates the names that a request gives for its workflow, and returns the workflow's key. */

@@ -4,10 +4,13 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -54,6 +57,9 @@ final class IntakeCheck {
       return;
     }
     boolean wakesWorkflow = method.wakesWorkflow();
+    if (wakesWorkflow || method.isStart()) {
+      checkDiskSpace();
+    }
     if ((wakesWorkflow || method.isStart()) && !method.awaitsUpdate()) {
       leader
           .taskStarter()
@@ -69,6 +75,17 @@ final class IntakeCheck {
     }
     if (wakesWorkflow) {
       leader.matcher().getBacklogWaits().recordSignal(call.getNamespaceId(), queueName);
+    }
+  }
+
+  /** The node that has received the call can belong to another site. */
+  private void checkDiskSpace() {
+    List<String> nodeNames = leader.topology().getFullDiskNodes();
+    if (!nodeNames.isEmpty()) {
+      throw Errors.createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_PERSISTENCE_STORAGE_LIMIT,
+          "Starts, signals and updates are refused while the disks of the nodes %s are full"
+              .formatted(nodeNames));
     }
   }
 }

@@ -76,6 +76,7 @@ public final class WorkflowEndpoint {
                     directory,
                     runtime,
                     ancestors,
+                    topology,
                     waitingPartitionCount));
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);

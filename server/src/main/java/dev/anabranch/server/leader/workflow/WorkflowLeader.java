@@ -1,6 +1,7 @@
 package dev.anabranch.server.leader.workflow;
 
 import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.leader.matching.AttemptSlots;
 import dev.anabranch.server.leader.matching.AwaitedTasks;
@@ -22,7 +23,8 @@ record WorkflowLeader(
     MultiSiteDispatcher multiSiteDispatcher,
     TaskStarter taskStarter,
     QueryRegistry queries,
-    RefusalTable refusals)
+    RefusalTable refusals,
+    Topology topology)
     implements GroupLeader {
 
   static WorkflowLeader attachTo(
@@ -32,6 +34,7 @@ record WorkflowLeader(
       NamespaceDirectory directory,
       NodeRuntime runtime,
       AncestorClient ancestors,
+      Topology topology,
       AtomicInteger waitingPartitionCount) {
     TaskBacklog backlog =
         new TaskBacklog(
@@ -73,7 +76,8 @@ record WorkflowLeader(
         dispatcher,
         taskStarter,
         queries,
-        refusals);
+        refusals,
+        topology);
   }
 
   @Override

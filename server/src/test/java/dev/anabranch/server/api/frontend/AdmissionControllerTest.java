@@ -37,8 +37,7 @@ class AdmissionControllerTest {
               new SplittableRandom(1),
               _ -> backlogWaitMillis,
               _ -> backlogWaitMillis,
-              () -> writePressure),
-          List::of);
+              () -> writePressure));
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test
