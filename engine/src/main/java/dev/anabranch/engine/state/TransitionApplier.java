@@ -109,10 +109,23 @@ public final class TransitionApplier {
   }
 
   void applyRecord(TransitionRecord record) {
-    TransitionId id = state.getTipId();
-    long timeMillis = state.getTimestampMillis();
     DispatchConditions earlierConditions = findDispatchConditions();
     applyReceipts(record);
+    applyKind(record);
+    if (state.hasLastControlId()) {
+      ActivityApplier.applyBarrier(state, record);
+    }
+    if (earlierConditions != null && !earlierConditions.equals(findDispatchConditions())) {
+      ActivityApplier.applyBarrierToAll(state);
+    }
+    if (record.getStepKeyHasTaskQueue()) {
+      ActivityApplier.addTaskQueueToStepKey(getRunBuilder());
+    }
+  }
+
+  private void applyKind(TransitionRecord record) {
+    TransitionId id = state.getTipId();
+    long timeMillis = state.getTimestampMillis();
     switch (record.getKindCase()) {
       case EVENT -> appendEvent(record.getEvent());
       case INHERITED_EVENT -> appendEvent(record.getInheritedEvent());
@@ -171,15 +184,6 @@ public final class TransitionApplier {
           throw new IllegalStateException(
               "Workflow %s has a record of a kind that this release does not know"
                   .formatted(state.getWorkflowId()));
-    }
-    if (state.hasLastControlId()) {
-      ActivityApplier.applyBarrier(state, record);
-    }
-    if (earlierConditions != null && !earlierConditions.equals(findDispatchConditions())) {
-      ActivityApplier.applyBarrierToAll(state);
-    }
-    if (record.getStepKeyHasTaskQueue()) {
-      ActivityApplier.addTaskQueueToStepKey(getRunBuilder());
     }
   }
 
