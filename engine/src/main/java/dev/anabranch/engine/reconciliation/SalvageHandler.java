@@ -4,7 +4,10 @@ import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
@@ -43,8 +46,10 @@ public final class SalvageHandler {
    * The outcomes of losing branches, by step key.
    *
    * @param areUnused whether the winning branch is known to have used none of the results
+   * @param tree has the winning branch and the transitions that saved the outcomes
    */
-  public record RolledBackSteps(Map<Long, CompletedStep> stepsByKey, boolean areUnused) {}
+  public record RolledBackSteps(
+      Map<Long, CompletedStep> stepsByKey, boolean areUnused, HistoryTree tree) {}
 
   private record Match(PendingActivity activity, CompletedStep step) {}
 
@@ -55,7 +60,7 @@ public final class SalvageHandler {
     return state.getRun().getActivitiesList().stream()
         .anyMatch(
             activity ->
-                findByPosition(state.getRun(), activity, steps.stepsByKey()) != null
+                findByPosition(state.getRun(), activity, steps) != null
                     || findByInput(state, activity, steps).isPresent());
   }
 
@@ -75,19 +80,21 @@ public final class SalvageHandler {
       Decision decision, RolledBackSteps steps, @Nullable TransitionId minPendingOriginId) {
     List<Match> matches = new ArrayList<>();
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
-      CompletedStep step = findByPosition(decision.getRun(), activity, steps.stepsByKey());
+      CompletedStep step = findByPosition(decision.getRun(), activity, steps);
       if (step != null) {
         matches.add(new Match(activity, step));
       }
     }
     matches.sort(Comparator.comparing(Match::step, OUTCOME_ORDER));
-    matches.forEach(match -> salvageOrWait(decision, match, minPendingOriginId));
+    matches.forEach(match -> salvageOrWait(decision, match, steps.tree(), minPendingOriginId));
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       if (Activities.isSalvagedByInput(decision, activity)
-          && findByPosition(decision.getRun(), activity, steps.stepsByKey()) == null) {
+          && findByPosition(decision.getRun(), activity, steps) == null) {
         findByInput(decision.getState(), activity, steps)
             .ifPresent(
-                step -> salvageOrWait(decision, new Match(activity, step), minPendingOriginId));
+                step ->
+                    salvageOrWait(
+                        decision, new Match(activity, step), steps.tree(), minPendingOriginId));
       }
     }
   }
@@ -101,11 +108,11 @@ public final class SalvageHandler {
   }
 
   private static void salvageOrWait(
-      Decision decision, Match match, @Nullable TransitionId minPendingOriginId) {
+      Decision decision, Match match, HistoryTree tree, @Nullable TransitionId minPendingOriginId) {
     if (minPendingOriginId == null
         || !TransitionIds.isAfter(getOutcomeId(match.step()), minPendingOriginId)
         || StandaloneActivityHandler.isStandalone(decision.getRun())
-        || hasOwnAttempt(match.activity(), match.step())
+        || hasOwnAttempt(match.activity(), match.step(), tree)
         || !tryKeepPending(decision, match.activity())) {
       completeActivity(decision, match.activity(), match.step());
     }
@@ -182,20 +189,38 @@ public final class SalvageHandler {
   }
 
   private static @Nullable CompletedStep findByPosition(
-      RunState run, PendingActivity activity, Map<Long, CompletedStep> stepsByKey) {
-    CompletedStep step = stepsByKey.get(activity.getStepKey());
+      RunState run, PendingActivity activity, RolledBackSteps steps) {
+    CompletedStep step = steps.stepsByKey().get(activity.getStepKey());
     if (step == null || !step.getRunId().equals(run.getRunId())) {
       return null;
     }
     // An attempt that the winner has started decides itself: no lost compensation has undone it.
-    return step.hasFailureEvent() && hasOwnAttempt(activity, step) ? null : step;
+    return step.hasFailureEvent() && hasOwnAttempt(activity, step, steps.tree()) ? null : step;
   }
 
-  private static boolean hasOwnAttempt(PendingActivity activity, CompletedStep step) {
-    return Math.max(
-            activity.getStartTransitionId().getFailoverVersion(),
-            activity.getFailedAttemptVersion())
-        > step.getFailoverVersion();
+  /**
+   * Returns whether the winner has started an attempt that the branch of {@code step} lacks. After
+   * a failback, that attempt can have the lower version.
+   */
+  private static boolean hasOwnAttempt(
+      PendingActivity activity, CompletedStep step, HistoryTree tree) {
+    Branch loser = getLosingBranch(step, tree);
+    if (Activities.isRunning(activity)) {
+      return !loser.contains(activity.getStartTransitionId());
+    }
+    // The state has only the version of a failed attempt, so that version's last ID stands for it.
+    long failedVersion = activity.getFailedAttemptVersion();
+    return failedVersion != 0
+        && tree.getWinningBranch().ranges().stream()
+            .filter(range -> range.failoverVersion() == failedVersion)
+            .map(TransitionRange::getLastId)
+            .noneMatch(loser::contains);
+  }
+
+  /** Returns the empty branch if the transition that saved {@code step} has been purged. */
+  private static Branch getLosingBranch(CompletedStep step, HistoryTree tree) {
+    TransitionId id = TransitionIds.createId(step.getFailoverVersion(), step.getOriginSequence());
+    return tree.contains(id) ? tree.getBranch(id) : Branch.EMPTY;
   }
 
   private static Optional<CompletedStep> findByInput(

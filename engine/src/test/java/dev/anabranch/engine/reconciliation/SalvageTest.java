@@ -81,7 +81,9 @@ class SalvageTest {
     SalvageHandler.salvageSteps(
         decision,
         new SalvageHandler.RolledBackSteps(
-            Map.of(step.getReceipt().getStepKey(), step), /* areUnused= */ false),
+            Map.of(step.getReceipt().getStepKey(), step),
+            /* areUnused= */ false,
+            winner.buildTree(loser)),
         signalId);
 
     assertThat(decision.getRun().getActivitiesList()).hasSize(elapsedMillis < 60_000 ? 1 : 0);
@@ -235,6 +237,26 @@ class SalvageTest {
     salvageSteps(winner);
 
     assertThat(winner.getRun().getActivitiesList()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostFailureOfALaterVersionSparesTheAttemptsOfTheWinner(boolean hasTimedOut) {
+    TestBranch east = TestBranch.createStarted();
+    east.completeTask(
+        scheduleActivity(
+            "charge",
+            command -> command.getRetryPolicyBuilder().addNonRetryableErrorTypes("Declined")));
+    TestBranch central = east.fork();
+    east.startActivity(5);
+    central.failActivity(central.startActivity(5), "Declined");
+    TestBranch eastAfterFailback = east.fork();
+    eastAfterFailback.signal("claims the branch");
+    if (hasTimedOut) {
+      eastAfterFailback.advanceTime(60_000);
+    }
+
+    assertThat(eastAfterFailback.salvageFrom(central)).isZero();
   }
 
   /** Apart from the names, the server sees the same as in the next test. */
@@ -441,7 +463,9 @@ class SalvageTest {
     winner.execute(
         decision ->
             SalvageHandler.salvageSteps(
-                decision, new SalvageHandler.RolledBackSteps(stepsByKey, /* areUnused= */ false)));
+                decision,
+                new SalvageHandler.RolledBackSteps(
+                    stepsByKey, /* areUnused= */ false, winner.buildTree(loser))));
   }
 
   private static void scheduleCharge(TestBranch branch, String input) {

@@ -44,7 +44,7 @@ final class RandomSteps {
   private final TestBranch child = new TestBranch("leg");
   private final List<TaskToken> activityTokens = new ArrayList<>();
   private TestBranch branch = new TestBranch("shipment");
-  private TestBranch loser = new TestBranch("shipment");
+  private TestBranch loser = branch.fork();
 
   RandomSteps(long seed) {
     this.random = new SplittableRandom(seed);

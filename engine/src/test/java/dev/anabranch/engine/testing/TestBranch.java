@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.CaseFormat;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.reconciliation.LegacySteps;
@@ -70,6 +72,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -90,6 +93,7 @@ public final class TestBranch {
   private NamespaceSettings settings = NamespaceSettings.getDefaultInstance();
   private WorkflowState state = WorkflowState.getDefaultInstance();
   private long failoverVersion = 1;
+  private AtomicLong lastVersionOfAllForks = new AtomicLong(failoverVersion);
   private long nowMillis = START_MILLIS;
 
   private boolean omitsVersion3StepKeys;
@@ -114,7 +118,8 @@ public final class TestBranch {
     copy.limits = limits;
     copy.settings = settings;
     copy.nowMillis = nowMillis;
-    copy.failoverVersion = failoverVersion + 1;
+    copy.lastVersionOfAllForks = lastVersionOfAllForks;
+    copy.failoverVersion = lastVersionOfAllForks.incrementAndGet();
     copy.random = new SplittableRandom(random.nextLong());
     return copy;
   }
@@ -337,11 +342,24 @@ public final class TestBranch {
                 SalvageHandler.salvageSteps(
                     decision,
                     new SalvageHandler.RolledBackSteps(
-                        Map.of(step.getReceipt().getStepKey(), step), /* areUnused= */ false));
+                        Map.of(step.getReceipt().getStepKey(), step),
+                        /* areUnused= */ false,
+                        buildTree(loser)));
                 return decision.hasRecords() ? 1 : 0;
               });
     }
     return salvagedCount;
+  }
+
+  /** Returns the tree of this branch and {@code loser}. */
+  public HistoryTree buildTree(TestBranch loser) {
+    HistoryTree tree = HistoryTree.EMPTY;
+    for (Transition transition : Iterables.concat(transitions, loser.transitions)) {
+      if (!tree.contains(transition.getId())) {
+        tree = tree.addTransition(transition.getId(), transition.getParentId());
+      }
+    }
+    return tree;
   }
 
   /** Returns the steps of {@code loser} as a site stores them for this branch. */

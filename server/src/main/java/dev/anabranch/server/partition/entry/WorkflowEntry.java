@@ -206,7 +206,7 @@ public final class WorkflowEntry {
 
   public SalvageHandler.RolledBackSteps getLostSteps() {
     return new SalvageHandler.RolledBackSteps(
-        salvageableSteps, getHead().getHasOnlyUnusedResults());
+        salvageableSteps, getHead().getHasOnlyUnusedResults(), getTree());
   }
 
   public Map<Long, CompletedStep> getSalvageableStepsByKey() {

@@ -1,0 +1,13 @@
+# After a failback, a lost failure ended the winner's running attempt (record-1)
+
+- **Found by** an independent tester (a model), on real processes.
+- **Symptom.** East runs `charge_card`. After a forced failover, central's attempt fails as a duplicate. After a forced failback east's branch wins, and
+  salvages central's failure. The order is canceled, and the result of the successful charge gets `NOT_FOUND`.
+- **Cause.** `SalvageHandler.hasOwnAttempt` took "the attempt has a higher version than the failure" for "the losing branch lacks the attempt".
+- **Fix.** The handler gets the history tree, and asks whether the failure's branch contains the attempt's start.
+- **Options.** For an attempt that has failed, the state has only the version of its start. Storing the ID would be exact, but states that an earlier release folded
+  lack it. The winner's last transition of that version stands for it instead.
+- **Test.** `SalvageTest.lostFailureOfALaterVersionSparesTheAttemptsOfTheWinner`.
+- **Cost.** After a failback, a lost failure is not salvaged if both branches share an earlier failed attempt and the winner has stranded transitions of that
+  attempt's version. The winner then makes its own next attempt.
+- **Why the simulator missed it.** No invariant forbade a salvage, and `SavedStepInvariant` compared versions as the handler did.
