@@ -20,6 +20,11 @@ public final class FailoverPaths {
     return failover.getKind() == FailoverKind.FAILOVER_KIND_GRACEFUL;
   }
 
+  /** Returns whether {@code failover} can have stranded transitions at its source. */
+  public static boolean hasLagWindow(FailoverRecord failover) {
+    return failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED && !isGraceful(failover);
+  }
+
   /** Returns whether failovers that pass {@code condition} lead to {@code currentVersion}. */
   public static boolean isReachable(
       List<FailoverRecord> failovers,

@@ -1,5 +1,7 @@
 package dev.anabranch.server.multisite.failover;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.runtime.NodeClock;
@@ -8,6 +10,7 @@ import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
+import dev.anabranch.server.namespace.FailoverPaths;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.NamespaceEditor;
 import dev.anabranch.server.namespace.NamespaceSites;
@@ -25,7 +28,8 @@ import org.slf4j.LoggerFactory;
  */
 final class FailoverEditor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverEditor.class);
-  private static final int MAX_FAILOVER_RECORD_COUNT = 200;
+  private static final int MAX_RECENT_RECORD_COUNT = 200;
+  private static final int MAX_WINDOW_COUNT_PER_SITE = 32;
 
   private final NodeClock clock;
   private final List<String> deploymentSites;
@@ -101,11 +105,28 @@ final class FailoverEditor {
   private void finishAttempt(
       DirectoryChange change, NamespaceRecord.Builder namespace, FailoverRecord.Builder attempt) {
     namespace.clearPendingFailover().addFailovers(attempt.setEndTime(getCurrentTime()));
-    if (namespace.getFailoversCount() > MAX_FAILOVER_RECORD_COUNT) {
-      namespace.removeFailovers(0);
-    }
+    removeOldRecords(namespace);
     logAttempt(namespace.build(), attempt);
     change.putNamespace(namespace);
+  }
+
+  /**
+   * Keeps the recent attempts, and each site's last lag windows. Only the partitions know whether a
+   * window is open. A site's windows close in order, so its last one stands for any that is
+   * dropped.
+   */
+  static void removeOldRecords(NamespaceRecord.Builder namespace) {
+    Multiset<String> windowSites = HashMultiset.create();
+    int firstRecentIndex = namespace.getFailoversCount() - MAX_RECENT_RECORD_COUNT;
+    for (int index = namespace.getFailoversCount() - 1; index >= 0; index--) {
+      FailoverRecord failover = namespace.getFailovers(index);
+      boolean keepsWindow =
+          FailoverPaths.hasLagWindow(failover)
+              && windowSites.add(failover.getSourceSite(), 1) < MAX_WINDOW_COUNT_PER_SITE;
+      if (index < firstRecentIndex && !keepsWindow) {
+        namespace.removeFailovers(index);
+      }
+    }
   }
 
   private Timestamp getCurrentTime() {

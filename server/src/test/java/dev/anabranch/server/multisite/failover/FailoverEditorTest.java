@@ -1,0 +1,42 @@
+package dev.anabranch.server.multisite.failover;
+
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_FORCED;
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FailoverEditorTest {
+  private final NamespaceRecord.Builder namespace = NamespaceRecord.newBuilder();
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILOVER_KIND_GRACEFUL", "FAILOVER_KIND_FORCED"})
+  void lagWindowOfADeadSiteOutlastsTheRecentFailovers(FailoverKind laterKind) {
+    addFailover(FAILOVER_KIND_GRACEFUL, "west");
+    addFailover(FAILOVER_KIND_FORCED, "east");
+    for (int count = 0; count < 150; count++) {
+      addFailover(laterKind, "central");
+      addFailover(laterKind, "west");
+    }
+
+    assertThat(namespace.getFailoversList())
+        .hasSize(201)
+        .first()
+        .extracting(FailoverRecord::getSourceSite)
+        .isEqualTo("east");
+  }
+
+  private void addFailover(FailoverKind kind, String sourceSite) {
+    namespace
+        .addFailoversBuilder()
+        .setKind(kind)
+        .setSourceSite(sourceSite)
+        .setState(FailoverState.FAILOVER_STATE_COMPLETED);
+    FailoverEditor.removeOldRecords(namespace);
+  }
+}
