@@ -31,6 +31,7 @@ public final class ActivityPollResponses {
         TaskTokens.createToken(context.namespaceId(), state.getWorkflowId(), run)
             .setScheduledEventId(scheduledEventId)
             .setAttempt(activity.getAttempt())
+            .setStepKey(activity.getStepKey())
             .setStartTransitionId(activity.getStartTransitionId());
     // With this hint, the next workflow task travels in the reply to the result. A multi-site
     // step's reply waits for a second site, which would add a round trip to the next step.

@@ -8,13 +8,13 @@ import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.CompletedStep;
-import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the record that ended the attempt of a task token, and compares it with a report. */
 public final class AttemptOutcomeSearch {
@@ -22,8 +22,8 @@ public final class AttemptOutcomeSearch {
   private final Message report;
   private boolean hasStarted;
   private boolean isReportStored;
-  private StepReceipt receipt = StepReceipt.getDefaultInstance();
-  private TransitionId originId = TransitionIds.NONE;
+  private @Nullable CompletedStep reportedStep;
+  private TransitionId lastId = TransitionIds.NONE;
 
   public AttemptOutcomeSearch(TaskToken token, Message report) {
     this.token = token;
@@ -35,6 +35,7 @@ public final class AttemptOutcomeSearch {
    * whether the search needs the next one.
    */
   public boolean visitTransition(Transition transition) {
+    lastId = transition.getId();
     for (TransitionRecord record : transition.getRecordsList()) {
       if (!hasStarted) {
         hasStarted =
@@ -44,8 +45,7 @@ public final class AttemptOutcomeSearch {
       } else if (endsAttempt(record)) {
         isReportStored = matchesReport(record);
         if (isReportStored && (record.hasStep() || record.hasFailedStep())) {
-          receipt = record.hasStep() ? record.getStep() : record.getFailedStep();
-          originId = receipt.getSalvaged() ? receipt.getResultOriginId() : transition.getId();
+          reportedStep = Transitions.createStep(transition.getId(), token.getRunId(), record);
         }
         return false;
       }
@@ -58,25 +58,14 @@ public final class AttemptOutcomeSearch {
     return isReportStored;
   }
 
-  /** Returns the default instance unless the report is saved as the step's outcome. */
-  public StepReceipt getReceipt() {
-    return receipt;
+  /** Returns null unless the report is saved as the step's outcome. */
+  public @Nullable CompletedStep findReportedStep() {
+    return reportedStep;
   }
 
-  /** Returns the transition that first saved the report as the step's outcome, or else no ID. */
-  public TransitionId getOriginId() {
-    return originId;
-  }
-
-  /** Returns whether {@code transition} salvages the outcome of {@link #getOriginId}. */
-  public boolean isSalvagedBy(Transition transition) {
-    return Transitions.getCompletedSteps(transition).stream()
-        .map(CompletedStep::getReceipt)
-        .filter(copy -> copy.getSalvaged() && copy.getResultOriginId().equals(originId))
-        .anyMatch(
-            copy ->
-                copy.getStepKey() == receipt.getStepKey()
-                    || (copy.hasInputKey() && copy.getInputKey() == receipt.getInputKey()));
+  /** Returns the transition that ended the attempt, or else the last one that was visited. */
+  public TransitionId getLastId() {
+    return lastId;
   }
 
   private boolean endsAttempt(TransitionRecord record) {

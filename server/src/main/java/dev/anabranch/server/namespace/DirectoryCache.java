@@ -3,11 +3,16 @@ package dev.anabranch.server.namespace;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +21,19 @@ import org.jspecify.annotations.Nullable;
  * accepts a newer delta from any source.
  */
 public final class DirectoryCache implements NamespaceDirectory {
+  /** The target version of a namespace's last failover with a lag window, or 0, and its arrival. */
+  private record KnownFailover(long version, long arrivalNanos) {}
+
   private final EventLoop controlLoop;
+  private final NodeClock clock;
+  private final Map<String, KnownFailover> failoversByNamespaceId = new ConcurrentHashMap<>();
   private final ListenerList<NamespaceRecord> namespaceListeners = new ListenerList<>();
   private volatile DirectorySnapshot snapshot = DirectorySnapshot.EMPTY;
   private volatile DirectorySnapshot view = DirectorySnapshot.EMPTY;
   private volatile SurvivorDeclaration declaration = SurvivorDeclaration.getDefaultInstance();
 
-  public DirectoryCache(EventLoop controlLoop) {
+  public DirectoryCache(EventLoop controlLoop, NodeClock clock) {
+    this.clock = clock;
     this.controlLoop = controlLoop;
   }
 
@@ -97,6 +108,14 @@ public final class DirectoryCache implements NamespaceDirectory {
   }
 
   @Override
+  public Duration getMinFailoverAge(String namespaceId) {
+    KnownFailover failover = failoversByNamespaceId.get(namespaceId);
+    return failover == null
+        ? Duration.ZERO
+        : Duration.ofNanos(clock.getMonotonicNanos() - failover.arrivalNanos());
+  }
+
+  @Override
   public List<NamespaceRecord> listNamespaces() {
     return view.listNamespaces();
   }
@@ -107,10 +126,27 @@ public final class DirectoryCache implements NamespaceDirectory {
   }
 
   private void updateView(DirectorySnapshot committed) {
-    view =
+    DirectorySnapshot nextView =
         SurvivorDeclarations.isPending(committed, declaration)
             ? committed.mapNamespaces(
                 namespace -> SurvivorDeclarations.applyDeclaration(namespace, declaration))
             : committed;
+    nextView.listNamespaces().stream()
+        .filter(namespace -> !namespace.equals(view.findById(namespace.getId())))
+        .forEach(this::recordFailover);
+    view = nextView;
+  }
+
+  private void recordFailover(NamespaceRecord namespace) {
+    long version =
+        namespace.getFailoversList().stream()
+            .filter(FailoverPaths::hasLagWindow)
+            .mapToLong(FailoverRecord::getTargetVersion)
+            .max()
+            .orElse(0);
+    failoversByNamespaceId.merge(
+        namespace.getId(),
+        new KnownFailover(version, clock.getMonotonicNanos()),
+        (known, next) -> known.version() == next.version() ? known : next);
   }
 }

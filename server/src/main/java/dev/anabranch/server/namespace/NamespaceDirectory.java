@@ -8,6 +8,7 @@ import dev.anabranch.protocol.namespace.TaskQueueSettings;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,13 @@ public interface NamespaceDirectory {
 
   /** Returns the record with {@code namespaceId}, which can be marked as deleted. */
   @Nullable NamespaceRecord findById(String namespaceId);
+
+  /**
+   * Returns a lower bound on the time since the namespace's last forced or automatic failover: how
+   * long this process has known of it, by its monotonic clock. The times in the failover's record
+   * are from another machine's wall clock.
+   */
+  Duration getMinFailoverAge(String namespaceId);
 
   /** Returns all records, deleted ones included, sorted by ID. */
   List<NamespaceRecord> listNamespaces();

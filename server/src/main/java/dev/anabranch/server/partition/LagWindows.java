@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import java.time.Duration;
 import java.util.List;
 
@@ -27,6 +28,12 @@ public interface LagWindows {
   Watermark getWindowStart(String namespaceId, long version, long activatedVersion);
 
   /**
+   * Returns the watermarks with which {@code version} was activated, or none if its first entry has
+   * not arrived.
+   */
+  List<Watermark> getActivation(String namespaceId, long version);
+
+  /**
    * Returns whether one of {@code segments} reaches into such a window whose entries are still
    * arriving.
    */
@@ -41,7 +48,10 @@ public interface LagWindows {
         .anyMatch(version -> tipId.getFailoverVersion() <= version);
   }
 
-  /** Returns whether the last forced or automatic failover ended less than {@code period} ago. */
+  /**
+   * Returns false only if the last forced or automatic failover ended at least {@code period} ago.
+   * See {@link NamespaceDirectory#getMinFailoverAge}.
+   */
   boolean hasFailedOverWithin(String namespaceId, Duration period);
 
   /** Names the sites and versions of that failover, for an error message. */

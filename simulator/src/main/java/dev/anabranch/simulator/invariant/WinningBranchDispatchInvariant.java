@@ -112,8 +112,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
   /**
    * A branch that won at the answering site during the call ends the token's attempt with this
    * result, or has salvaged it from a branch that does. The call itself or an earlier one has
-   * stored it. Otherwise the call repeats a result that has rolled back. A by-ID token names no
-   * attempt.
+   * stored it. A by-ID token names no attempt.
    */
   private void checkResultIsStored(CallRecord call, RespondActivityTaskCompletedRequest request) {
     TaskToken token = PartitionRows.parseRow(TaskToken.parser(), request.getTaskToken());
@@ -123,56 +122,22 @@ final class WinningBranchDispatchInvariant implements Invariant {
         start == null
             || relays.listAnsweringSites(call).stream()
                 .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
-                .anyMatch(
-                    tip ->
-                        findResult(tip, start, token, request).isPresent()
-                            || hasSalvagedResult(tip, start, token, request))
-            || repeatsStoredResult(call, start, token, request),
+                .anyMatch(tip -> hasResult(tip, start, token, request)),
         "%s accepted a result that does not end the attempt of %s",
         call.site(),
         start);
   }
 
   /**
-   * Returns whether an earlier call has stored the result, and the answering site has it and a
-   * winning branch that can still use it.
+   * Returns whether the branch of {@code tip} has the attempt's result, also as a salvaged copy.
    */
-  private boolean repeatsStoredResult(
-      CallRecord call,
+  static boolean hasResult(
+      StoredTransition tip,
       StoredTransition start,
       TaskToken token,
       RespondActivityTaskCompletedRequest request) {
-    return start.getTree().getTransitions().stream()
-        .filter(transition -> transition.getCommitNanos() < call.startNanos())
-        .filter(transition -> transition.outranks(start))
-        .filter(
-            transition ->
-                transition.getRecords().stream()
-                    .anyMatch(
-                        record ->
-                            getCompletion(record).getScheduledEventId()
-                                == token.getScheduledEventId()))
-        .anyMatch(
-            transition ->
-                findResult(transition, start, token, request).stream()
-                    .anyMatch(result -> canUseResult(call, transition, token, result)));
-  }
-
-  private boolean canUseResult(
-      CallRecord call, StoredTransition transition, TaskToken token, TransitionRecord result) {
-    return relays.listAnsweringSites(call).stream()
-        .filter(transition::isStoredAt)
-        .flatMap(site -> transition.getTree().getTipsSince(site, call.startNanos()).stream())
-        .anyMatch(tip -> !hasPassedStep(tip, token.getRunId(), result.getStep().getStepKey()));
-  }
-
-  /** Returns whether the branch has closed the run, or has an outcome of the step. */
-  private static boolean hasPassedStep(StoredTransition tip, String runId, long stepKey) {
-    RunEvent lastEvent = tip.getRuns().get(runId);
-    return (lastEvent != null && lastEvent.closesRun())
-        || tip.getBranch().stream()
-            .flatMap(transition -> transition.getRecords().stream())
-            .anyMatch(record -> record.hasStep() && record.getStep().getStepKey() == stepKey);
+    return findResult(tip, start, token, request).isPresent()
+        || hasSalvagedResult(tip, start, token, request);
   }
 
   /** Returns the record of the branch of {@code tip} that ends the attempt with the result. */

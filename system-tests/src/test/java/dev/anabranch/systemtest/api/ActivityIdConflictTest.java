@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.client.TextPayloads;
 import dev.anabranch.simulator.environment.NetworkFault;
@@ -13,6 +16,7 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
@@ -35,6 +39,7 @@ class ActivityIdConflictTest {
   private NetworkFault hold;
   private ByteString lostToken;
   private String activityId;
+  private String inputEncoding = "json/plain";
 
   @Test
   void resultIsRefusedBeforeTheTailHasArrived() {
@@ -67,27 +72,67 @@ class ActivityIdConflictTest {
     continueAsNewAtWest();
     startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
 
-    completeInRun(
-        west.getHistory(WORKFLOW_ID, "")
-            .getFirst()
-            .getWorkflowExecutionStartedEventAttributes()
-            .getOriginalExecutionRunId());
+    completeInCurrentRun();
 
     assertThat(countResults()).isOne();
   }
 
   @Test
-  void resultOfALaterChainIsAcceptedAfterContinueAsNew() {
+  void resultIsRefusedAfterAFailback() {
+    strandActivity("1");
+    scenario.getSite("west").holdReplication();
+    forkAtWest("order-B");
+    ScenarioClient east = eastWorker.getClient();
+    east.failOverByForce();
+    String runId =
+        east.describeRun(WORKFLOW_ID, "").getWorkflowExecutionInfo().getExecution().getRunId();
+
+    assertThatThrownBy(() -> completeInRun(east, runId))
+        .hasMessageContaining("replication-lag window");
+  }
+
+  @Test
+  void resultOfAReplicatedActivityIsAcceptedAfterTwoFailovers() {
     activityId = "1";
-    scenario.getSite("east").holdReplication();
+    eastWorker.getClient().startWorkflow(WORKFLOW_ID);
+    startActivity(eastWorker, "order-A", LOST_TIMEOUT_SECONDS);
+    scenario.getSite("central").getClient().failOverGracefully();
+    scenario.runFor(Duration.ofSeconds(5));
+    scenario.getSite("central").holdReplication();
     west.failOverByForce();
-    west.startWorkflow(WORKFLOW_ID);
-    continueAsNewAtWest();
-    startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
 
     completeById();
 
     assertThat(countResults()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultIsRefusedAlthoughTheWallClockIsAhead(boolean hasTailArrived) {
+    setUnknownWorkflowTimeout(1);
+    strandActivity("1");
+    west.failOverByForce();
+    scenario
+        .getSite("west")
+        .getNodes()
+        .forEach(node -> node.getMachine().getClock().shiftWallClock(Duration.ofMinutes(3)));
+    startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
+    if (hasTailArrived) {
+      deliverTail();
+    }
+
+    assertThatThrownBy(this::completeById).hasMessageContaining("ctivity ID 1");
+    assertThat(countResults()).isZero();
+  }
+
+  @Test
+  void resultIsRefusedUntilTheLagWindowCloses() {
+    strandActivity("1");
+    west.failOverByForce();
+    scenario.runFor(Duration.ofSeconds(20));
+    startActivity(westWorker, "order-B", 10);
+
+    assertThatThrownBy(this::completeInCurrentRun).hasMessageContaining("replication-lag window");
   }
 
   @Test
@@ -100,7 +145,8 @@ class ActivityIdConflictTest {
   }
 
   @Test
-  void resultIsAcceptedWithoutTheTailOnceItsTimeoutHasPassedSinceTheFailover() {
+  void resultIsAcceptedWithoutTheTailAfterItsTimeoutAndTheUnknownWorkflowTimeout() {
+    setUnknownWorkflowTimeout(1);
     strandActivity("1");
     west.failOverByForce();
     scenario.runFor(Duration.ofSeconds(LOST_TIMEOUT_SECONDS / 2));
@@ -127,25 +173,31 @@ class ActivityIdConflictTest {
     assertThat(countResults()).isOne();
   }
 
-  @Test
-  void resultOfALaterRunIsAcceptedWithoutTheTail() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultOfALaterChainNeedsItsRunIdWithoutTheTail(boolean hasContinued) {
     activityId = "1";
     scenario.getSite("east").holdReplication();
+    eastWorker.getClient().startWorkflow(WORKFLOW_ID);
+    startActivity(eastWorker, "order-A", LOST_TIMEOUT_SECONDS);
     west.failOverByForce();
     west.startWorkflow(WORKFLOW_ID);
+    if (hasContinued) {
+      continueAsNewAtWest();
+    }
     startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
 
-    completeById();
+    assertThatThrownBy(this::completeById).hasMessageContaining("with the run ID");
+    completeInCurrentRun();
 
     assertThat(countResults()).isOne();
   }
 
-  /** A limit of the design: such an ID looks like a business ID whose input has a timestamp. */
+  /** A limit of the design: without the tail, such an ID looks like a business ID. */
   @Test
   void resultCompletesAnotherStepIfTheApplicationCountsItsSteps() {
     strandActivity("step-3");
     forkAtWest("order-B");
-    deliverTail();
 
     completeById();
 
@@ -174,6 +226,7 @@ class ActivityIdConflictTest {
       strings = {
         "1",
         "5",
+        "step-3",
         "3d79a8aa-8f1d-360f-accc-a17a4b399325",
         "c5b96f24-d480-4f47-84f5-3cffcca46f7d"
       })
@@ -213,6 +266,17 @@ class ActivityIdConflictTest {
   }
 
   @Test
+  void repeatOfALostResultDoesNotCompleteAnotherStep() {
+    strandActivity("1");
+    completeInRun(eastWorker.getClient(), "");
+    forkAtWest("order-B");
+    deliverTail();
+
+    assertThatThrownBy(this::completeById).hasMessageContaining("a step with another input");
+    assertThat(countResults()).isZero();
+  }
+
+  @Test
   void resultIsAcceptedIfBothStepsHaveOneInput() {
     strandActivity("1");
     forkAtWest("order-A");
@@ -225,7 +289,8 @@ class ActivityIdConflictTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"customs-filing-4711", "4711"})
-  void resultIsAcceptedIfTheApplicationChoseTheId(String businessId) {
+  void resultIsAcceptedIfTheApplicationChoseTheIdAndEncryptsTheInput(String businessId) {
+    inputEncoding = "binary/encrypted";
     strandActivity(businessId);
     forkAtWest("order-A, encrypted with another nonce");
     deliverTail();
@@ -273,11 +338,28 @@ class ActivityIdConflictTest {
   }
 
   private void completeById() {
-    completeInRun("");
+    completeInRun(west, "");
   }
 
-  private void completeInRun(String runId) {
-    west.callOnce(
+  private void completeInCurrentRun() {
+    completeInRun(
+        west,
+        west.describeRun(WORKFLOW_ID, "").getWorkflowExecutionInfo().getExecution().getRunId());
+  }
+
+  private void setUnknownWorkflowTimeout(long seconds) {
+    west.call(
+        AdminServiceGrpc.getUpdateNamespaceMethod(),
+        UpdateNamespaceRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setSettings(
+                SettingsUpdate.newBuilder()
+                    .setUnknownWorkflowTimeout(Durations.fromSeconds(seconds)))
+            .build());
+  }
+
+  private void completeInRun(ScenarioClient client, String runId) {
+    client.callOnce(
         WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
         RespondActivityTaskCompletedByIdRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
@@ -295,10 +377,12 @@ class ActivityIdConflictTest {
   }
 
   private ByteString startActivity(ManualWorker worker, String input, long timeoutSeconds) {
+    Payloads.Builder payloads = TextPayloads.encodeText(input).toBuilder();
+    payloads.getPayloadsBuilder(0).putMetadata("encoding", ByteString.copyFromUtf8(inputEncoding));
     var command = ManualWorker.createActivity(activityId, 0).toBuilder();
     command
         .getScheduleActivityTaskCommandAttributesBuilder()
-        .setInput(TextPayloads.encodeText(input))
+        .setInput(payloads)
         .setStartToCloseTimeout(Durations.fromSeconds(timeoutSeconds));
     var task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
     worker.completeTask(worker.createCompletion(task).addCommands(command));

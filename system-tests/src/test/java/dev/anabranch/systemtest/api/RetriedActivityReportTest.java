@@ -113,6 +113,18 @@ class RetriedActivityReportTest {
   }
 
   @Test
+  void repeatedResultByIdIsAcknowledgedIfItNamesAClosedRun() {
+    startActivity();
+    String runId =
+        east.describeRun(WORKFLOW_ID, "").getWorkflowExecutionInfo().getExecution().getRunId();
+    assertThat(completeActivityById(runId, "receipt")).isEqualTo(Code.OK);
+    east.terminateWorkflow(WORKFLOW_ID);
+
+    assertThat(completeActivityById(runId, "receipt")).isEqualTo(Code.OK);
+    assertThat(completeActivityById(runId, "other receipt")).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
   void repeatedResultCompletesTheNextActivityByIdButNotByToken() {
     ByteString token = startActivity();
     completeActivity(east, token, "receipt");
@@ -125,14 +137,19 @@ class RetriedActivityReportTest {
   }
 
   private Code completeActivityById() {
+    return completeActivityById("", "receipt");
+  }
+
+  private Code completeActivityById(String runId, String result) {
     return getCode(
         east,
         WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
         RespondActivityTaskCompletedByIdRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setWorkflowId(WORKFLOW_ID)
+            .setRunId(runId)
             .setActivityId("1")
-            .setResult(TextPayloads.encodeText("receipt"))
+            .setResult(TextPayloads.encodeText(result))
             .build());
   }
 

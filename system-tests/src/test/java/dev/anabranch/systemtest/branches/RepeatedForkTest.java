@@ -10,9 +10,11 @@ import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.StrandedTailFixture;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,30 +58,96 @@ class RepeatedForkTest extends StrandedTailFixture {
     finishScenario();
   }
 
-  @Test
-  void retryOfAResultThatIsSalvagedLaterIsAcknowledged() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryOfALostResultIsAcknowledgedOnlyOnceItIsSalvaged(boolean isMultiSite) {
     scheduleCharges(east, "x");
     var charge = startCharge(east);
     completeCharge(east, charge);
-    forkAndHeal();
-
-    reportResult(charge, "x@east");
+    forkAtCentral();
+    if (isMultiSite) {
+      markSteps(ACTIVITY_TYPE);
+    }
+    assertResultFailsWith(Code.UNAVAILABLE, charge);
+    scenario.runFor(Duration.ofMinutes(3));
+    assertResultFailsWith(Code.UNAVAILABLE, charge);
+    finishScenario();
+    assertResultFailsWith(Code.UNAVAILABLE, charge);
 
     completeTask(central, pollWorkflowTask(central), CHARGE);
+
+    reportResult(charge, "x@east");
     assertThat(getStepResults(central)).containsExactly("x@east");
   }
 
+  @Test
+  void retryByActivityIdIsAcknowledgedOnlyOnceItIsSalvaged() {
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    completeCharge(east, charge);
+    forkAtCentral();
+    Runnable report =
+        () ->
+            central
+                .getClient()
+                .callOnce(
+                    WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
+                    RespondActivityTaskCompletedByIdRequest.newBuilder()
+                        .setNamespace(Scenario.NAMESPACE)
+                        .setWorkflowId(WORKFLOW_ID)
+                        .setActivityId(charge.getActivityId())
+                        .setResult(TextPayloads.encodeText("x@east"))
+                        .build());
+    assertThat(catchApiException(report::run).getCode()).isEqualTo(Code.UNAVAILABLE);
+    finishScenario();
+    assertThat(catchApiException(report::run).getCode()).isEqualTo(Code.UNAVAILABLE);
+
+    completeTask(central, pollWorkflowTask(central), CHARGE);
+
+    report.run();
+    assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @Test
+  void strandedResultIsRefusedWithoutTheTailOnceTheWinnerHasItsOwn() {
+    scheduleCharges(east, "x");
+    var charge = startCharge(east);
+    completeCharge(east, charge);
+    forkAtCentral();
+
+    runCharge(central, "x");
+
+    assertResultFailsWith(Code.NOT_FOUND, charge);
+  }
+
+  @Test
+  void retryOfALostResultIsRefusedIfTheWinnerHasAnotherOfAnEarlierVersion() {
+    runCharge(east, "x");
+    central.getClient().failOverByForce();
+    central.holdReplication();
+    scheduleCharges(central, "x");
+    var charge = startCharge(central);
+    completeCharge(central, charge);
+    east.getClient().failOverByForce();
+    sendSignal(east, "failback");
+    finishScenario();
+
+    assertThat(getStepResults(east)).containsExactly("x@east");
+    assertThat(catchApiException(() -> reportResult(charge, "x@central")).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"other result", "closed run", "multi-site step"})
+  @ValueSource(strings = {"other result", "closed run"})
   void retryOfALostResultIsRefusedIfItCannotStand(String cause) {
     scheduleCharges(east, "x");
     var charge = startCharge(east);
     completeCharge(east, charge);
     forkAtCentral();
-    switch (cause) {
-      case "other result" -> runCharge(central, "x");
-      case "closed run" -> central.getClient().terminateWorkflow(WORKFLOW_ID);
-      default -> markSteps(ACTIVITY_TYPE);
+    if (cause.equals("other result")) {
+      runCharge(central, "x");
+    } else {
+      central.getClient().terminateWorkflow(WORKFLOW_ID);
     }
     finishScenario();
 
@@ -96,7 +164,7 @@ class RepeatedForkTest extends StrandedTailFixture {
     completeTask(central, pollWorkflowTask(central), createCharge(1, TextPayloads.encodeText("y")));
     var otherCharge = startCharge(central);
 
-    reportResult(charge, "x@east");
+    assertResultFailsWith(Code.NOT_FOUND, charge);
     completeCharge(central, otherCharge);
 
     assertThat(getStepResults(central)).containsExactly("y@central");
@@ -131,6 +199,10 @@ class RepeatedForkTest extends StrandedTailFixture {
 
     assertThat(getStepResults(central)).containsExactly("x@east");
     assertThat(listStepOutcomes(central)).containsExactly(StepOutcome.STEP_OUTCOME_SALVAGED);
+  }
+
+  private void assertResultFailsWith(Code code, PollActivityTaskQueueResponse task) {
+    assertThat(catchApiException(() -> reportResult(task, "x@east")).getCode()).isEqualTo(code);
   }
 
   private void reportResult(PollActivityTaskQueueResponse task, String result) {

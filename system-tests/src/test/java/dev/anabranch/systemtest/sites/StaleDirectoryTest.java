@@ -68,7 +68,12 @@ class StaleDirectoryTest extends ThreeSiteFixture {
                         new ApiException(Code.DEADLINE_EXCEEDED, "The leader is slow."))
                     : CompletableFuture.completedFuture(
                         DirectoryDelta.newBuilder().setRevision(7).build()));
-    DirectoryClient client = new DirectoryClient(loop, router, new DirectoryCache(loop), "east");
+    DirectoryClient client =
+        new DirectoryClient(
+            loop,
+            router,
+            new DirectoryCache(loop, east.getNodes().getFirst().getProcess().getClock()),
+            "east");
 
     CompletableFuture<DirectorySnapshot> result =
         client.executeOrRelayCommand(DirectoryCommand.newBuilder(), () -> SETTLING_TIME);

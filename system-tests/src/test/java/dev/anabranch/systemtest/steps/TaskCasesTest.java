@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
@@ -103,14 +102,15 @@ class TaskCasesTest extends PaymentFixture {
             .setNamespace(Scenario.NAMESPACE)
             .setTaskToken(losingTask.getTaskToken())
             .build();
-    ApiException error =
-        catchApiException(
-            () ->
-                central
-                    .getClient()
-                    .callOnce(
-                        WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), completion));
-    assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
+    Runnable report =
+        () ->
+            central
+                .getClient()
+                .callOnce(WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), completion);
+    assertThat(catchApiException(report::run).getCode()).isEqualTo(Code.UNAVAILABLE);
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(catchApiException(report::run).getCode()).isEqualTo(Code.NOT_FOUND);
     assertThat(scenario.getLedger().getTransitionCount()).isEqualTo(transitionCount);
   }
 

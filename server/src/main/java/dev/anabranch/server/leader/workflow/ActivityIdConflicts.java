@@ -4,11 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.activity.MultiSiteSteps;
+import dev.anabranch.engine.activity.ReportedOutcomes;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fingerprints;
@@ -19,24 +22,28 @@ import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RetryAtClient;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.LagWindows;
-import dev.anabranch.server.partition.store.WorkflowRows;
+import dev.anabranch.server.partition.entry.WorkflowSnapshot;
+import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an outcome that is reported by activity ID while a losing branch has a running attempt
- * with that generated ID and another input, or while such a branch can still arrive. The report can
- * be for either step. One instance scans one branch.
+ * Refuses an outcome that is reported by activity ID while another branch can have given that ID to
+ * a step with another input. The report can then be for either step. One instance scans one losing
+ * branch.
  */
 final class ActivityIdConflicts {
   private static final Pattern COUNTER = Pattern.compile("[1-9]\\d{0,8}");
@@ -48,96 +55,138 @@ final class ActivityIdConflicts {
           "", "binary/null", "binary/plain", "binary/protobuf", "json/plain", "json/protobuf");
 
   private final TaskToken token;
+  private final Message report;
   private final long winningInputKey;
   private HistoryEvent lostScheduledEvent = HistoryEvent.getDefaultInstance();
-  private long attemptDeadlineMillis;
 
-  private ActivityIdConflicts(TaskToken token, long winningInputKey) {
+  /** The start-to-close timeout of the lost step while an attempt is running, or else 0. */
+  private long attemptTimeoutMillis;
+
+  /** The same for a lost step that has ended with this report, which its worker can repeat. */
+  private long repeatTimeoutMillis;
+
+  private ActivityIdConflicts(TaskToken token, Message report, PendingActivity activity) {
     this.token = token;
-    this.winningInputKey = winningInputKey;
+    this.report = report;
+    this.winningInputKey = Fingerprints.getInputKey(activity.getAttributes());
   }
 
-  /** Completes with the time until which {@code token} names two different steps, or zero. */
-  static CompletableFuture<Long> readDeadline(LeaderCall call, TaskToken token) {
+  /** Completes with a check for the report's decision, which throws if there is a conflict. */
+  static CompletableFuture<Consumer<Decision>> readConflicts(
+      LeaderCall call, TaskToken token, Message report) {
     if (token.getActivityId().isEmpty()) {
-      return completedFuture(0L);
+      return completedFuture(_ -> {});
     }
+    AwaitedTails tails = AwaitedTails.fromCall(call);
     return call.getPartition()
         .readWorkflow(call.getKey())
         .thenCompose(
-            snapshot -> {
-              HistoryTree tree = snapshot.tree();
-              PendingActivity activity =
-                  Activities.findActivityById(snapshot.state().getRun(), token.getActivityId());
-              if (activity == null
-                  || !canBeGenerated(activity)
-                  || tree.getLosingBranches().isEmpty()) {
-                return completedFuture(0L);
-              }
-              long inputKey = Fingerprints.getInputKey(activity.getAttributes());
-              return call.getPartition()
-                  .readRows(call.getKey(), rows -> readLastDeadline(rows, tree, token, inputKey));
-            });
+            snapshot ->
+                readLostTimeout(call, snapshot, token, report)
+                    .thenApply(
+                        timeout ->
+                            decision ->
+                                checkConflicts(call, decision, token, snapshot, tails, timeout)));
   }
 
-  /** Throws {@code FAILED_PRECONDITION} before a deadline from {@link #readDeadline}. */
-  static void checkDeadline(Decision decision, TaskToken token, long deadlineMillis) {
-    if (decision.getTimeMillis() < deadlineMillis) {
-      throw Errors.createFailedPrecondition(
-          "Activity ID %s also names a step with another input, which a rolled-back branch dispatched and which can run until %s. Report the outcome by task token.",
-          token.getActivityId(), Instant.ofEpochMilli(deadlineMillis));
-    }
-  }
-
-  /**
-   * Throws {@code UNAVAILABLE} if the source of a failover had the run but not the activity, and
-   * can have given its ID to another step. That step is taken to have the same start-to-close
-   * timeout.
-   */
-  static void checkLagWindow(LeaderCall call, Decision decision, TaskToken token) {
-    if (token.getActivityId().isEmpty()) {
+  private static void checkConflicts(
+      LeaderCall call,
+      Decision decision,
+      TaskToken token,
+      WorkflowSnapshot snapshot,
+      AwaitedTails tails,
+      Duration lostTimeout) {
+    PendingActivity activity = findActivity(decision.getRun(), token);
+    if (activity == null) {
       return;
     }
-    RunState run = decision.getRun();
-    PendingActivity activity = Activities.findActivityById(run, token.getActivityId());
-    if (activity == null
-        || !canBeGenerated(activity)
-        || !(token.getRunId().isEmpty() || token.getRunId().equals(run.getRunId()))
-        || MultiSiteSteps.isMultiSite(decision, activity.getScheduledEventId())) {
-      return;
-    }
-    String namespaceId = decision.getContext().namespaceId();
-    long runVersion = getMinStartVersion(run, token);
-    long timeoutMillis = Times.toMillis(activity.getAttributes().getStartToCloseTimeout());
-    LagWindows lagWindows = call.getPartition().getLagWindows();
-    if (lagWindows.listAwaitedVersions(namespaceId).stream()
-            .anyMatch(version -> runVersion <= version && version < activity.getScheduledVersion())
-        && lagWindows.hasFailedOverWithin(namespaceId, Duration.ofMillis(timeoutMillis))) {
+    PendingActivity earlier = findActivity(snapshot.state().getRun(), token);
+    boolean hasChanged = earlier == null || earlier.getStepKey() != activity.getStepKey();
+    if (!tails.tails().containsAll(AwaitedTails.fromCall(call).tails())
+        || (hasChanged && !(tails.isEmpty() && snapshot.tree().getLosingBranches().isEmpty()))) {
       throw new ApiException(
           Code.UNAVAILABLE,
-          "The replication-lag window of %s is open, so the earlier site can have given activity ID %s to another step. Report the outcome by task token, or again once that site has returned or is retired, or once the activity's start-to-close timeout has passed since the failover."
-              .formatted(lagWindows.describeLastFailover(namespaceId), token.getActivityId()),
+          "The activity with ID %s changed during the call.".formatted(token.getActivityId()));
+    }
+    LagWindows lagWindows = call.getPartition().getLagWindows();
+    String namespaceId = call.getKey().namespaceId();
+    if (lagWindows.hasFailedOverWithin(namespaceId, lostTimeout)) {
+      throw Errors.createFailedPrecondition(
+          "Activity ID %s also names a step with another input, which a rolled-back branch dispatched with a start-to-close timeout of %d s. Report the outcome by task token.",
+          token.getActivityId(), lostTimeout.toSeconds());
+    }
+    if (canTailHaveId(decision, token, activity, snapshot.tree(), tails)
+        && isTailExpected(lagWindows, decision, activity)) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "The replication-lag window of %s is open, so the earlier site can have given activity ID %s to another step. Report the outcome by task token%s, or again once that site has returned or is retired."
+              .formatted(
+                  lagWindows.describeLastFailover(namespaceId),
+                  token.getActivityId(),
+                  token.getRunId().isEmpty() ? " or with the run ID" : ""),
           RetryAtClient.getDefaultInstance());
     }
   }
 
   /**
-   * Returns a lower bound on the failover version that started {@code run}, or its chain if {@code
-   * token} has no run ID. A reset replaces the root version, so the bound is then zero.
+   * Returns whether a stranded tail can have the run but not the activity. Without a run ID, that
+   * can be any run, also a rival start of the workflow ID.
    */
-  private static long getMinStartVersion(RunState run, TaskToken token) {
-    String firstRunId = Runs.getFirstRunId(run);
-    if (!token.getRunId().isEmpty() || firstRunId.equals(run.getRunId())) {
-      return run.getFirstTransitionId().getFailoverVersion();
+  private static boolean canTailHaveId(
+      Decision decision,
+      TaskToken token,
+      PendingActivity activity,
+      HistoryTree tree,
+      AwaitedTails tails) {
+    long runVersion =
+        token.getRunId().isEmpty() ? 0 : ReportSearch.getMinRunVersion(decision.getRun());
+    return !tails.isEmpty()
+        && canBeGenerated(activity)
+        && !MultiSiteSteps.isMultiSite(decision, activity.getScheduledEventId())
+        && !tails
+            .selectFromVersion(runVersion)
+            .selectWithout(getScheduledBound(activity, tree), tree)
+            .isEmpty();
+  }
+
+  /** Returns the transition that scheduled {@code activity}, or a descendant of it. */
+  private static TransitionId getScheduledBound(PendingActivity activity, HistoryTree tree) {
+    TransitionId startId = activity.getStartTransitionId();
+    if (Activities.isRunning(activity)
+        && startId.getFailoverVersion() == activity.getScheduledVersion()) {
+      return startId;
     }
-    boolean wasReset = !firstRunId.equals(run.getOrigin().getLineage().getOriginRunId());
-    return wasReset ? 0 : run.getOrigin().getRootVersion();
+    return tree.getWinningBranch().ranges().stream()
+        .filter(range -> range.failoverVersion() >= activity.getScheduledVersion())
+        .map(TransitionRange::getLastId)
+        .findFirst()
+        .orElse(tree.getWinningTipId());
+  }
+
+  /** A namespace can limit the wait for a site, but not below the timeout of a similar step. */
+  private static boolean isTailExpected(
+      LagWindows lagWindows, Decision decision, PendingActivity activity) {
+    NamespaceSettings settings = decision.getContext().settings();
+    long timeoutMillis =
+        Math.max(
+            Times.toMillis(settings.getUnknownWorkflowTimeout()),
+            Times.toMillis(activity.getAttributes().getStartToCloseTimeout()));
+    return !settings.hasUnknownWorkflowTimeout()
+        || lagWindows.hasFailedOverWithin(
+            decision.getContext().namespaceId(), Duration.ofMillis(timeoutMillis));
+  }
+
+  private static @Nullable PendingActivity findActivity(RunState run, TaskToken token) {
+    return Runs.isOpen(run)
+            && (token.getRunId().isEmpty() || token.getRunId().equals(run.getRunId()))
+        ? Activities.findActivityById(run, token.getActivityId())
+        : null;
   }
 
   /**
    * The Java SDK generates name-based UUIDs, and the others count activities or events. Another
    * UUID can be the workflow's random number or business data, so it counts only if no codec has
-   * changed the input. Any other ID is the application's name for one step.
+   * changed the input.
    */
   private static boolean canBeGenerated(PendingActivity activity) {
     String activityId = activity.getAttributes().getActivityId();
@@ -145,23 +194,46 @@ final class ActivityIdConflicts {
       return Integer.parseInt(activityId) <= activity.getScheduledEventId();
     }
     Matcher uuid = UUID_WITH_VERSION.matcher(activityId);
-    return uuid.matches()
-        && (uuid.group(1).equals("3")
-            || activity.getAttributes().getInput().getPayloadsList().stream()
-                .map(payload -> payload.getMetadataOrDefault("encoding", ByteString.EMPTY))
-                .allMatch(encoding -> PLAIN_ENCODINGS.contains(encoding.toStringUtf8())));
+    return uuid.matches() && (uuid.group(1).equals("3") || hasPlainInput(activity.getAttributes()));
   }
 
-  private static long readLastDeadline(
-      WorkflowRows rows, HistoryTree tree, TaskToken token, long inputKey) {
-    long deadlineMillis = 0;
-    for (Branch loser : tree.getLosingBranches()) {
-      var scan = new ActivityIdConflicts(token, inputKey);
-      rows.scanTransitions(
-          loser.getRangesAfter(loser.findForkPoint(tree.getWinningBranch())), scan::addTransition);
-      deadlineMillis = Math.max(deadlineMillis, scan.attemptDeadlineMillis);
+  /** A codec can encode one input differently on each branch. */
+  private static boolean hasPlainInput(ActivityTaskScheduledEventAttributes attributes) {
+    return attributes.getInput().getPayloadsList().stream()
+        .map(payload -> payload.getMetadataOrDefault("encoding", ByteString.EMPTY))
+        .allMatch(encoding -> PLAIN_ENCODINGS.contains(encoding.toStringUtf8()));
+  }
+
+  /**
+   * Completes with the longest timeout of the lost attempts that can have sent the report, or 0.
+   */
+  private static CompletableFuture<Duration> readLostTimeout(
+      LeaderCall call, WorkflowSnapshot snapshot, TaskToken token, Message report) {
+    HistoryTree tree = snapshot.tree();
+    PendingActivity activity = findActivity(snapshot.state().getRun(), token);
+    if (activity == null
+        || tree.getLosingBranches().isEmpty()
+        || !(canBeGenerated(activity) || hasPlainInput(activity.getAttributes()))) {
+      return completedFuture(Duration.ZERO);
     }
-    return deadlineMillis;
+    return call.getPartition()
+        .readRows(
+            call.getKey(),
+            rows -> {
+              long timeoutMillis = 0;
+              for (Branch loser : tree.getLosingBranches()) {
+                var scan = new ActivityIdConflicts(token, report, activity);
+                rows.scanTransitions(
+                    loser.getRangesAfter(loser.findForkPoint(tree.getWinningBranch())),
+                    scan::addTransition);
+                timeoutMillis = Math.max(timeoutMillis, scan.getTimeoutMillis());
+              }
+              return Duration.ofMillis(timeoutMillis);
+            });
+  }
+
+  private long getTimeoutMillis() {
+    return Math.max(attemptTimeoutMillis, repeatTimeoutMillis);
   }
 
   private boolean addTransition(Transition transition) {
@@ -169,13 +241,13 @@ final class ActivityIdConflicts {
         transition,
         (runId, record) -> {
           if (token.getRunId().isEmpty() || token.getRunId().equals(runId)) {
-            addRecord(record, transition.getTimestampMillis());
+            addRecord(transition.getId(), runId, record);
           }
         });
     return true;
   }
 
-  private void addRecord(TransitionRecord record, long timeMillis) {
+  private void addRecord(TransitionId id, String runId, TransitionRecord record) {
     HistoryEvent event = EventBuffer.getNewEvent(record);
     var scheduled = event.getActivityTaskScheduledEventAttributes();
     long eventId = lostScheduledEvent.getEventId();
@@ -185,18 +257,27 @@ final class ActivityIdConflicts {
     } else if (record.hasRunStarted()) {
       lostScheduledEvent = HistoryEvent.getDefaultInstance();
     } else if (eventId != 0) {
-      trackAttempt(record, eventId, timeMillis);
+      if ((record.hasStep() || record.hasFailedStep())
+          && EventReferences.getInitiatingEventId(event) == eventId
+          && ReportedOutcomes.matchesStep(report, Transitions.createStep(id, runId, record))) {
+        repeatTimeoutMillis = Math.max(repeatTimeoutMillis, getLostTimeoutMillis());
+      }
+      trackAttempt(record, eventId);
     }
   }
 
-  private void trackAttempt(TransitionRecord record, long eventId, long timeMillis) {
+  private void trackAttempt(TransitionRecord record, long eventId) {
     if (record.getActivityAttemptStarted().getScheduledEventId() == eventId) {
-      var attributes = lostScheduledEvent.getActivityTaskScheduledEventAttributes();
-      attemptDeadlineMillis = timeMillis + Times.toMillis(attributes.getStartToCloseTimeout());
+      attemptTimeoutMillis = getLostTimeoutMillis();
     } else if (record.getActivityAttemptFailed().getScheduledEventId() == eventId
         || record.getActivityAttemptReleased().getScheduledEventId() == eventId
         || EventReferences.getInitiatingEventId(EventBuffer.getNewEvent(record)) == eventId) {
-      attemptDeadlineMillis = 0;
+      attemptTimeoutMillis = 0;
     }
+  }
+
+  private long getLostTimeoutMillis() {
+    return Times.toMillis(
+        lostScheduledEvent.getActivityTaskScheduledEventAttributes().getStartToCloseTimeout());
   }
 }

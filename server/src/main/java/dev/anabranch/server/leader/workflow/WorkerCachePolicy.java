@@ -92,14 +92,16 @@ final class WorkerCachePolicy {
    * is derived from its parent, so a child that was lost in a failover is created again under it.
    */
   static long getEarliestVersion(RunState run, List<FailoverRecord> failovers) {
-    boolean hasDerivedId =
-        !run.getOrigin().getParentMessageId().isEmpty()
-            && run.getRunId().equals(Runs.getFirstRunId(run));
     long firstVersion = run.getFirstTransitionId().getFailoverVersion();
-    return hasDerivedId && !failovers.isEmpty()
+    return hasDerivedId(run) && !failovers.isEmpty()
         ? Math.max(
             run.getOrigin().getRootVersion(),
             Math.min(firstVersion, failovers.getFirst().getSourceVersion()))
         : firstVersion;
+  }
+
+  static boolean hasDerivedId(RunState run) {
+    return !run.getOrigin().getParentMessageId().isEmpty()
+        && run.getRunId().equals(Runs.getFirstRunId(run));
   }
 }

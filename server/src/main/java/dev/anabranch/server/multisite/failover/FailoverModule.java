@@ -41,7 +41,7 @@ public final class FailoverModule implements VoterRegistry {
     this.backupFile = backupFile;
     EventLoop controlLoop = runtime.getControlLoop();
     String localSite = topology.getLocalNode().site();
-    DirectoryCache cache = new DirectoryCache(controlLoop);
+    DirectoryCache cache = new DirectoryCache(controlLoop, runtime.getClock());
     DirectoryClient directoryClient = new DirectoryClient(controlLoop, router, cache, localSite);
     context =
         new FailoverContext(

@@ -1,12 +1,10 @@
 package dev.anabranch.server.multisite.replication;
 
-import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.history.HistorySegment;
-import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
-import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.FailoverPaths;
 import dev.anabranch.server.partition.LagWindows;
 import java.time.Duration;
 import java.util.List;
@@ -35,8 +33,7 @@ final class PartitionLagWindows implements LagWindows {
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
     List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
     return failovers.stream()
-        .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
-        .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
+        .filter(FailoverPaths::hasLagWindow)
         .filter(
             failover ->
                 peers.mayHoldStrandedEntries(
@@ -55,6 +52,12 @@ final class PartitionLagWindows implements LagWindows {
             .map(log -> log.getDescriptor().getActivation().getWatermarksList())
             .orElse(List.of());
     return Watermarks.getOrStart(watermarks, version);
+  }
+
+  @Override
+  public List<Watermark> getActivation(String namespaceId, long version) {
+    OriginLog log = logs.findLog(namespaceId, version);
+    return log == null ? List.of() : log.getDescriptor().getActivation().getWatermarksList();
   }
 
   @Override
@@ -82,10 +85,7 @@ final class PartitionLagWindows implements LagWindows {
 
   @Override
   public boolean hasFailedOverWithin(String namespaceId, Duration period) {
-    return findLossyFailover(namespaceId)
-        .map(failover -> Timestamps.toMillis(failover.getEndTime()) + period.toMillis())
-        .map(endMillis -> session.getWallClockMillis() < endMillis)
-        .orElse(true);
+    return session.context().directory().getMinFailoverAge(namespaceId).compareTo(period) < 0;
   }
 
   @Override
@@ -105,9 +105,6 @@ final class PartitionLagWindows implements LagWindows {
   private Optional<FailoverRecord> findLossyFailover(String namespaceId) {
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
     List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
-    return failovers.reversed().stream()
-        .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
-        .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
-        .findFirst();
+    return failovers.reversed().stream().filter(FailoverPaths::hasLagWindow).findFirst();
   }
 }

@@ -6,6 +6,8 @@ import com.google.protobuf.util.Durations;
 import dev.anabranch.testkit.check.CheckRun;
 import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.cluster.Polling;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
@@ -105,13 +107,35 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
   }
 
   void completeActivity(String site, ByteString activityToken, String result) {
-    RespondActivityTaskCompletedRequest request =
-        RespondActivityTaskCompletedRequest.newBuilder()
-            .setNamespace(getNamespace())
-            .setTaskToken(activityToken)
-            .setResult(SdkPayloads.encodeValue(result))
-            .build();
+    RespondActivityTaskCompletedRequest request = createCompletion(activityToken, result);
     callSite(site, service -> service.respondActivityTaskCompleted(request));
+  }
+
+  /** Like {@link #completeActivity}, but returns false if the site awaits a stranded tail. */
+  boolean tryCompleteActivity(String site, ByteString activityToken, String result) {
+    RespondActivityTaskCompletedRequest request = createCompletion(activityToken, result);
+    return callSite(
+        site,
+        service -> {
+          try {
+            service.respondActivityTaskCompleted(request);
+            return true;
+          } catch (StatusRuntimeException failure) {
+            if (failure.getStatus().getCode() == Status.Code.UNAVAILABLE
+                && String.valueOf(failure.getMessage()).contains("replication-lag window")) {
+              return false;
+            }
+            throw failure;
+          }
+        });
+  }
+
+  private RespondActivityTaskCompletedRequest createCompletion(ByteString token, String result) {
+    return RespondActivityTaskCompletedRequest.newBuilder()
+        .setNamespace(getNamespace())
+        .setTaskToken(token)
+        .setResult(SdkPayloads.encodeValue(result))
+        .build();
   }
 
   void sendSignal(String site, String input) {

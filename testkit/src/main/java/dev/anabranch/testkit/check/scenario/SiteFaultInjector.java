@@ -72,10 +72,10 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
 
   private void presentStaleTokens(String site) throws IOException {
     StaleTokenProbe probe = forkWorkflows(site);
-    probe.presentLosingTokens();
+    probe.presentLosingTokens(/* isReplicationHeld= */ true);
     cluster.heal();
     run.getReports().waitUntilReplicated();
-    probe.presentLosingTokens();
+    probe.presentLosingTokens(/* isReplicationHeld= */ false);
     probe.completeWinningTasks();
   }
 

@@ -1,17 +1,21 @@
 package dev.anabranch.testkit.check.scenario;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.anabranch.testkit.check.CheckRun;
+import dev.anabranch.testkit.cluster.Polling;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Forks two workflows so that each branch has a running task with the same event ID and attempt: a
  * workflow task in one workflow, and an activity in the other. Only the transition that started a
- * task then distinguishes the two tokens, and the losing one must get {@code NOT_FOUND}.
+ * task then distinguishes the two tokens, and the losing one must get {@code NOT_FOUND}. For the
+ * activity, that is due only once the stranded tail, which can hold its result, has arrived.
  */
 final class StaleTokenProbe {
   private record Tokens(ByteString workflowTask, ByteString activity) {}
@@ -51,15 +55,26 @@ final class StaleTokenProbe {
   }
 
   /** Presents the tokens at the new site, and at the old one, which relays them. */
-  void presentLosingTokens() {
+  void presentLosingTokens(boolean isReplicationHeld) throws IOException {
     for (String site : List.of(newSite, oldSite)) {
       expectNotFound(
           "workflow task token of " + taskWorkflow.workflowId() + " at " + site,
-          () -> taskWorkflow.scheduleActivity(site, losingTokens.workflowTask(), oldSite));
-      expectNotFound(
-          "activity token of " + activityWorkflow.workflowId() + " at " + site,
-          () -> activityWorkflow.completeActivity(site, losingTokens.activity(), oldSite));
+          () -> {
+            taskWorkflow.scheduleActivity(site, losingTokens.workflowTask(), oldSite);
+            return true;
+          });
+      Polling.waitUntil(
+          site + " to refuse the activity token of " + activityWorkflow.workflowId(),
+          run.getReports().timeout(),
+          () -> tryPresentActivityToken(site) || isReplicationHeld);
     }
+  }
+
+  /** Returns false if the site awaits the stranded tail. */
+  private boolean tryPresentActivityToken(String site) {
+    return expectNotFound(
+        "activity token of " + activityWorkflow.workflowId() + " at " + site,
+        () -> activityWorkflow.tryCompleteActivity(site, losingTokens.activity(), oldSite));
   }
 
   /** Shows that the winning tasks were still running, and that the refusals changed nothing. */
@@ -81,9 +96,13 @@ final class StaleTokenProbe {
         : Optional.of(new Tokens(workflowTaskToken, activityWorkflow.startActivityTask(site)));
   }
 
-  private void expectNotFound(String tokenDescription, Runnable completion) {
+  /** Returns false if {@code completion} does, because it has got no final answer. */
+  @CanIgnoreReturnValue
+  private boolean expectNotFound(String tokenDescription, BooleanSupplier completion) {
     try {
-      completion.run();
+      if (!completion.getAsBoolean()) {
+        return false;
+      }
       run.addError("the losing branch's " + tokenDescription + " was accepted");
     } catch (StatusRuntimeException failure) {
       if (failure.getStatus().getCode() != Status.Code.NOT_FOUND) {
@@ -91,5 +110,6 @@ final class StaleTokenProbe {
       }
       run.addCount("stale tokens refused", 1);
     }
+    return true;
   }
 }
