@@ -11,6 +11,7 @@ import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DecisionContext;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.testing.LostSteps;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
@@ -83,7 +84,7 @@ class SalvageTest {
         new SalvageHandler.RolledBackSteps(
             Map.of(step.getReceipt().getStepKey(), step),
             /* areUnused= */ false,
-            winner.buildTree(loser)),
+            LostSteps.buildTree(winner, loser)),
         signalId);
 
     assertThat(decision.getRun().getActivitiesList()).hasSize(elapsedMillis < 60_000 ? 1 : 0);
@@ -465,7 +466,7 @@ class SalvageTest {
             SalvageHandler.salvageSteps(
                 decision,
                 new SalvageHandler.RolledBackSteps(
-                    stepsByKey, /* areUnused= */ false, winner.buildTree(loser))));
+                    stepsByKey, /* areUnused= */ false, LostSteps.buildTree(winner, loser))));
   }
 
   private static void scheduleCharge(TestBranch branch, String input) {

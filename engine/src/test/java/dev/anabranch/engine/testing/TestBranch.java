@@ -4,17 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.CaseFormat;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
-import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.reconciliation.LegacySteps;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.reconciliation.RolledBackInputs;
-import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.run.ResetHandler;
@@ -70,7 +67,6 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -336,30 +332,9 @@ public final class TestBranch {
   public long salvageFrom(TestBranch loser) {
     long salvagedCount = 0;
     for (CompletedStep step : listLostSteps(loser)) {
-      salvagedCount +=
-          decide(
-              decision -> {
-                SalvageHandler.salvageSteps(
-                    decision,
-                    new SalvageHandler.RolledBackSteps(
-                        Map.of(step.getReceipt().getStepKey(), step),
-                        /* areUnused= */ false,
-                        buildTree(loser)));
-                return decision.hasRecords() ? 1 : 0;
-              });
+      salvagedCount += LostSteps.offerStep(this, loser, step) ? 1 : 0;
     }
     return salvagedCount;
-  }
-
-  /** Returns the tree of this branch and {@code loser}. */
-  public HistoryTree buildTree(TestBranch loser) {
-    HistoryTree tree = HistoryTree.EMPTY;
-    for (Transition transition : Iterables.concat(transitions, loser.transitions)) {
-      if (!tree.contains(transition.getId())) {
-        tree = tree.addTransition(transition.getId(), transition.getParentId());
-      }
-    }
-    return tree;
   }
 
   /** Returns the steps of {@code loser} as a site stores them for this branch. */
