@@ -132,7 +132,7 @@ public final class DirectoryCache implements NamespaceDirectory {
                 namespace -> SurvivorDeclarations.applyDeclaration(namespace, declaration))
             : committed;
     nextView.listNamespaces().stream()
-        .filter(namespace -> !namespace.equals(view.findById(namespace.getId())))
+        .filter(namespace -> !Objects.equals(namespace, view.findById(namespace.getId())))
         .forEach(this::recordFailover);
     view = nextView;
   }
