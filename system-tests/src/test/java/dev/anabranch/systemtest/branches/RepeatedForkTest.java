@@ -98,9 +98,9 @@ class RepeatedForkTest extends StrandedTailFixture {
                         .setActivityId(charge.getActivityId())
                         .setResult(TextPayloads.encodeText("x@east"))
                         .build());
-    assertThat(catchApiException(report::run).getCode()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(catchApiException(report).getCode()).isEqualTo(Code.UNAVAILABLE);
     finishScenario();
-    assertThat(catchApiException(report::run).getCode()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(catchApiException(report).getCode()).isEqualTo(Code.UNAVAILABLE);
 
     completeTask(central, pollWorkflowTask(central), CHARGE);
 

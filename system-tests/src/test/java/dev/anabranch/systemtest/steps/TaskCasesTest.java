@@ -107,10 +107,10 @@ class TaskCasesTest extends PaymentFixture {
             central
                 .getClient()
                 .callOnce(WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), completion);
-    assertThat(catchApiException(report::run).getCode()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(catchApiException(report).getCode()).isEqualTo(Code.UNAVAILABLE);
     scenario.healFaults();
     scenario.runFor(Duration.ofSeconds(5));
-    assertThat(catchApiException(report::run).getCode()).isEqualTo(Code.NOT_FOUND);
+    assertThat(catchApiException(report).getCode()).isEqualTo(Code.NOT_FOUND);
     assertThat(scenario.getLedger().getTransitionCount()).isEqualTo(transitionCount);
   }
 
