@@ -58,7 +58,7 @@ final class ActiveSiteRouter implements ClientInterceptor, AutoCloseable {
     return awaitActiveNodes().stream().map(Node::address).toList();
   }
 
-  /** From now on, a signal to an unknown workflow fails. */
+  /** From now on, a signal or a read for an unknown workflow fails. */
   void requireAllWorkflows() {
     toleratesStrandedStarts = false;
   }
@@ -70,10 +70,10 @@ final class ActiveSiteRouter implements ClientInterceptor, AutoCloseable {
     Channel channel =
         candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())).channel();
     ClientCall<Q, R> call = channel.newCall(method, options);
-    return toleratesStrandedStarts
-            && method.equals(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod())
-        ? new SiteSwitch.SignalCall<>(call)
-        : call;
+    boolean needsStart =
+        method.equals(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod())
+            || method.equals(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod());
+    return toleratesStrandedStarts && needsStart ? new SiteSwitch.SignalCall<>(call) : call;
   }
 
   @Override

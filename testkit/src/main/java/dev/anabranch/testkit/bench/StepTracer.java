@@ -50,7 +50,12 @@ final class StepTracer implements ClientInterceptor {
     volatile long commandMicros;
 
     /** Whether an attempt of the signal has ended with an unknown outcome. */
-    volatile boolean isUncertain;
+    boolean isUncertain;
+
+    /** A step can run before a retry of its signal is accepted, so a trace ends after both. */
+    boolean isAccepted;
+
+    boolean isExecuted;
 
     Trace(long signalMicros) {
       this.signalMicros = signalMicros;
@@ -80,7 +85,7 @@ final class StepTracer implements ClientInterceptor {
     return counts;
   }
 
-  /** Returns the number of signals that were not refused, and whose step has not run. */
+  /** Returns the number of signals that are in progress, or whose step has not run. */
   int getPendingStepCount() {
     return traces.size();
   }
@@ -112,8 +117,8 @@ final class StepTracer implements ClientInterceptor {
               public void onClose(Status status, Metadata trailers) {
                 var outcome = new CallOutcome(method.getFullMethodName(), status.getCode());
                 callCounts.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
-                if (signal != null && !status.isOk()) {
-                  observeSignalFailure(signal, status.getCode());
+                if (signal != null) {
+                  observeSignalOutcome(signal, status.getCode());
                 }
                 super.onClose(status, trailers);
               }
@@ -136,10 +141,14 @@ final class StepTracer implements ClientInterceptor {
     }
   }
 
-  void observeSignalFailure(SignalWorkflowExecutionRequest signal, Status.Code code) {
+  void observeSignalOutcome(SignalWorkflowExecutionRequest signal, Status.Code code) {
     traces.computeIfPresent(
         getSignalKey(signal.getWorkflowExecution(), signal.getInput()),
         (_, trace) -> {
+          if (code == Status.Code.OK) {
+            trace.isAccepted = true;
+            return trace.isExecuted ? null : trace;
+          }
           trace.isUncertain |= code != Status.Code.RESOURCE_EXHAUSTED;
           return trace.isUncertain ? trace : null;
         });
@@ -179,9 +188,17 @@ final class StepTracer implements ClientInterceptor {
   }
 
   private void observeActivity(PollActivityTaskQueueResponse task) {
-    StepKey key = getStepKey(task.getInput());
-    Trace trace = traces.remove(key);
-    if (trace != null) {
+    traces.computeIfPresent(
+        getStepKey(task.getInput()),
+        (key, trace) -> {
+          recordExecution(key, trace);
+          return trace.isAccepted ? null : trace;
+        });
+  }
+
+  private void recordExecution(StepKey key, Trace trace) {
+    if (!trace.isExecuted) {
+      trace.isExecuted = true;
       // A signal on a later page of its task's history has no time of its own.
       long commandMicros = Math.max(trace.signalMicros, trace.commandMicros);
       long taskMicros = trace.taskMicros == 0 ? commandMicros : trace.taskMicros;

@@ -34,6 +34,8 @@ class StepTracerTest {
     observeAt(1_210, createWorkflowTask());
     observeAt(1_240, createCompletion());
     observeAt(2_000, createActivity(0));
+    observeAt(8_000, SIGNAL);
+    tracer.observeSignalOutcome(SIGNAL, Status.Code.OK);
     observeAt(9_000, createActivity(3));
 
     var rows = tracer.takeSteps();
@@ -45,13 +47,13 @@ class StepTracerTest {
   @Test
   void refusalEndsATraceUnlessAnEarlierAttemptCanHaveSucceeded() {
     observeAt(1_010, SIGNAL);
-    tracer.observeSignalFailure(SIGNAL, Status.Code.RESOURCE_EXHAUSTED);
+    tracer.observeSignalOutcome(SIGNAL, Status.Code.RESOURCE_EXHAUSTED);
     assertThat(tracer.getPendingStepCount()).isZero();
 
     observeAt(1_020, SIGNAL);
-    tracer.observeSignalFailure(SIGNAL, Status.Code.UNAVAILABLE);
+    tracer.observeSignalOutcome(SIGNAL, Status.Code.UNAVAILABLE);
     observeAt(1_030, SIGNAL);
-    tracer.observeSignalFailure(SIGNAL, Status.Code.RESOURCE_EXHAUSTED);
+    tracer.observeSignalOutcome(SIGNAL, Status.Code.RESOURCE_EXHAUSTED);
     assertThat(tracer.getPendingStepCount()).isEqualTo(1);
   }
 
