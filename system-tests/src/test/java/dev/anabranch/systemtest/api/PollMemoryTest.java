@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.api.frontend.CallHeaders;
 import dev.anabranch.simulator.client.ApiChannel;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
+import io.temporal.api.enums.v1.HistoryEventFilterType;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -49,6 +52,36 @@ final class PollMemoryTest {
     assertThat(listRefusals(Scenario.NAMESPACE, 100, /* hasOwnQueues= */ false)).isEmpty();
     scenario.runFor(Duration.ofMinutes(6));
     assertThat(listRefusals(Scenario.NAMESPACE, 100, /* hasOwnQueues= */ true)).isEmpty();
+  }
+
+  @Test
+  void longHeadersCountTowardTheBytesOfHistoryWaits() {
+    scenario.getSite("east").getClient().startWorkflow("open");
+    var headers = new CallHeaders("x".repeat(24 << 10), true, "", true);
+    ApiChannel client = scenario.getSite("east").getBalancer().openChannel(headers);
+    var wait =
+        GetWorkflowExecutionHistoryRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWaitNewEvent(true)
+            .setHistoryEventFilterType(
+                HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT);
+    wait.getExecutionBuilder().setWorkflowId("open");
+    List<String> refusals = new ArrayList<>();
+
+    for (int index = 0; index < 2_000; index++) {
+      scenario
+          .getScheduler()
+          .handleOutcome(
+              client.call(
+                  WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+                  wait.build(),
+                  ApiChannel.CALL_TIMEOUT),
+              _ -> {},
+              failure -> refusals.add(ApiException.fromFailure(failure).getMessage()));
+    }
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(refusals).isNotEmpty().allMatch(message -> message.contains("bytes of requests"));
   }
 
   private List<String> listRefusals(String namespace, int pollCount, boolean hasOwnQueues) {

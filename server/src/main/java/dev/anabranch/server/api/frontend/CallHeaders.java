@@ -15,6 +15,8 @@ public record CallHeaders(
     String clientName, boolean allowsRedirection, String authorization, boolean followsNextRunId) {
   public static final int MAX_AUTHORIZATION_LENGTH = 16 << 10;
 
+  private static final int USUAL_BYTES = 2 << 10;
+
   /** The headers of a call from the Java SDK without credentials. */
   public static final CallHeaders JAVA_SDK = new CallHeaders("temporal-java", true, "", false);
 
@@ -43,6 +45,11 @@ public record CallHeaders(
   /** Returns the size of the values, which a waiting call retains. */
   int getByteCount() {
     return clientName.length() + authorization.length();
+  }
+
+  /** Returns the part of {@link #getByteCount} that the limits on numbers of calls do not cover. */
+  int getExcessByteCount() {
+    return Math.max(0, getByteCount() - USUAL_BYTES);
   }
 
   public CallHeaders withoutRedirection() {

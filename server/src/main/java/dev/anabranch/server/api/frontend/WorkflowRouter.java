@@ -234,7 +234,12 @@ public final class WorkflowRouter {
       admission.checkDeadline(method, context.getReplyTime());
       endCall =
           admission.admitCall(
-              namespace, key, method, byteCount, expectedQueues, context.isServerCall());
+              namespace,
+              key,
+              method,
+              byteCount + context.getHeaders().getExcessByteCount(),
+              expectedQueues,
+              context.isServerCall());
     } catch (ApiException refusal) {
       return admission.withholdRefusal(
           refusal, byteCount, context, runtime.getDataLoops().getFirst());
