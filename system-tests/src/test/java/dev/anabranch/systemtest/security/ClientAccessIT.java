@@ -13,6 +13,7 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jwt.PlainJWT;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ListReadableNamespacesRequest;
+import dev.anabranch.protocol.admin.UpdateTaskQueueRequest;
 import dev.anabranch.protocol.backup.BackupServiceGrpc;
 import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeRequest;
@@ -266,6 +267,19 @@ final class ClientAccessIT {
     assertThat(records.list.getLast().getKeyValuePairs())
         .hasToString(
             "[principal=\"root\", method=\"anabranch.node.NodeService/DrainNode\", arguments=\"name=a?b\"]");
+  }
+
+  @Test
+  void auditsWhichTaskQueueACallChanges() {
+    ListAppender<ILoggingEvent> records = captureAuditRecords();
+    var request = UpdateTaskQueueRequest.newBuilder().setNamespace("default");
+    request.getUpdateBuilder().setTaskQueue("bookings");
+
+    callMethod(channel, AdminServiceGrpc.getUpdateTaskQueueMethod(), request.build(), "owner");
+
+    AUDIT_LOGGER.detachAppender(records);
+    assertThat(records.list.getLast().getKeyValuePairs().getLast())
+        .hasToString("arguments=\"namespace=default task_queue=bookings\"");
   }
 
   @Test
