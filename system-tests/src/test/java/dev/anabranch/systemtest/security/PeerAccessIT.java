@@ -9,10 +9,6 @@ import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.tcp.TcpOptions;
 import dev.anabranch.cluster.transport.tcp.TcpPeerNetwork;
-import dev.anabranch.server.api.security.NodeSecurity;
-import dev.anabranch.server.config.NodeConfig;
-import dev.anabranch.server.config.NodeConfigBuilder;
-import dev.anabranch.server.config.SecurityConfig;
 import dev.anabranch.testkit.certificate.TestAuthority;
 import dev.anabranch.testkit.cluster.Polling;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -98,15 +94,14 @@ final class PeerAccessIT {
     Path certificateFile = directory.resolve("peer.pem");
     Path keyFile = directory.resolve("peer-key.pem");
     issuer.issueCertificate(List.of(name), certificateFile, keyFile);
-    NodeConfig config =
-        new NodeConfigBuilder("example", SecureSite.NODE, directory, site.createConfig().sites())
-            .setValue("replicas", 1)
-            .setValue(
-                "security.peer-tls", new SecurityConfig.PeerTls(certificateFile, keyFile, caFile))
-            .build();
-    try (NodeSecurity security = NodeSecurity.loadSecurity(config, false)) {
-      return security.createPeerContexts();
-    }
+    // A node refuses to load a certificate that its peers would refuse.
+    return new TcpOptions.MutualTls(
+        SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build(),
+        SslContextBuilder.forClient()
+            .keyManager(certificateFile.toFile(), keyFile.toFile())
+            .trustManager(caFile.toFile())
+            .endpointIdentificationAlgorithm(null)
+            .build());
   }
 
   private boolean isAnswered(TcpOptions.MutualTls tls) throws IOException {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -56,6 +57,18 @@ public final class TestAuthority {
   /** Issues a server and client certificate for {@code hosts}, which are names or IP addresses. */
   public void issueCertificate(List<String> hosts, Path certificateFile, Path keyFile)
       throws IOException, GeneralSecurityException {
+    issueCertificate(
+        hosts, certificateFile, keyFile, /* allowsServer= */ true, /* allowsClient= */ true);
+  }
+
+  /** Issues a certificate that allows at least one of the two kinds of authentication. */
+  public void issueCertificate(
+      List<String> hosts,
+      Path certificateFile,
+      Path keyFile,
+      boolean allowsServer,
+      boolean allowsClient)
+      throws IOException, GeneralSecurityException {
     KeyPair keys = createKeyPair();
     GeneralName[] names =
         hosts.stream()
@@ -67,7 +80,12 @@ public final class TestAuthority {
                             : GeneralName.dNSName,
                         host))
             .toArray(GeneralName[]::new);
-    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    KeyPurposeId[] purposes =
+        Stream.of(KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth)
+            .filter(
+                purpose ->
+                    purpose.equals(KeyPurposeId.id_kp_serverAuth) ? allowsServer : allowsClient)
+            .toArray(KeyPurposeId[]::new);
     X509v3CertificateBuilder certificate =
         createBuilder(new X500Name("CN=Anabranch test node"), keys.getPublic())
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))

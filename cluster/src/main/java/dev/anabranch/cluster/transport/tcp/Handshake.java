@@ -1,6 +1,5 @@
 package dev.anabranch.cluster.transport.tcp;
 
-import com.google.common.base.Ascii;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerAdmission;
 import dev.anabranch.cluster.transport.TrafficClass;
@@ -12,11 +11,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
-import java.security.cert.CertificateParsingException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -31,7 +28,6 @@ final class Handshake {
   /** The version of the preamble and the framing. The hellos negotiate all other formats. */
   private static final int FRAMING_VERSION = 1;
 
-  private static final int DNS_NAME_TYPE = 2;
   private static final List<TrafficClass> TRAFFIC_CLASSES = List.of(TrafficClass.values());
 
   private final TcpOptions options;
@@ -207,29 +203,13 @@ final class Handshake {
     }
   }
 
-  /** The CA vouches for the certificate; its names say which node may present it. */
   private void checkCertificate(NodeId source, SslHandler tls) throws RefusedPeerException {
-    String domain = "." + source.site() + "." + options.deployment();
     try {
       X509Certificate certificate =
           (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
-      Collection<List<?>> names =
-          Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
-      if (!containsDnsName(names, source.name() + domain)
-          && !containsDnsName(names, "*" + domain)) {
-        throw new RefusedPeerException(
-            "the certificate of %s lacks the DNS name %s%s"
-                .formatted(source, source.name(), domain));
-      }
-    } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+      PeerCertificates.checkName(certificate, source, options.deployment());
+    } catch (SSLPeerUnverifiedException | CertificateException e) {
       throw new RefusedPeerException(source + " has no usable certificate: " + e.getMessage());
     }
-  }
-
-  /** DNS names are case-insensitive, and some CAs convert them to lower case. */
-  private static boolean containsDnsName(Collection<List<?>> names, String expectedName) {
-    return names.stream()
-        .filter(name -> name.getFirst().equals(DNS_NAME_TYPE))
-        .anyMatch(name -> Ascii.equalsIgnoreCase((String) name.get(1), expectedName));
   }
 }

@@ -36,7 +36,8 @@ public final class NodeSecurity implements Closeable {
   private final Authenticator authenticator;
   private final AuditLog auditLog = new AuditLog();
 
-  private NodeSecurity(SecurityConfig config, FileReloader reloader) throws IOException {
+  private NodeSecurity(NodeConfig node, FileReloader reloader) throws IOException {
+    SecurityConfig config = node.security();
     this.reloader = reloader;
     SecurityConfig.ClientTls client = config.clientTls();
     SecurityConfig.PeerTls peer = config.peerTls();
@@ -49,7 +50,11 @@ public final class NodeSecurity implements Closeable {
         peer == null
             ? null
             : reloader.watchFiles(
-                new TlsMaterial(peer.certificateFile(), peer.keyFile(), peer.caFile()));
+                new TlsMaterial(
+                    peer.certificateFile(),
+                    peer.keyFile(),
+                    new TlsMaterial.PeerIdentity(
+                        peer.caFile(), node.getNodeId(), node.deployment())));
     JwtVerifier jwtVerifier =
         config.jwt() == null ? null : reloader.watchFiles(new JwtVerifier(config.jwt()));
     authenticator = new Authenticator(config.apiKeys(), jwtVerifier, Clock.systemUTC());
@@ -64,7 +69,7 @@ public final class NodeSecurity implements Closeable {
     checkExposure(config, insecure);
     FileReloader reloader = new FileReloader();
     try {
-      return new NodeSecurity(config.security(), reloader);
+      return new NodeSecurity(config, reloader);
     } catch (IOException e) {
       reloader.close();
       throw e instanceof FileSystemException fileFailure

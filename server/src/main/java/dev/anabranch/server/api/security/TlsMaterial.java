@@ -3,6 +3,8 @@ package dev.anabranch.server.api.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.tcp.PeerCertificates;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.AdvancedTlsX509TrustManager;
 import io.grpc.util.CertificateUtils;
@@ -12,6 +14,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
@@ -19,6 +22,8 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +31,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class TlsMaterial implements FileReloader.Reloadable {
   private static final byte[] TEST_MESSAGE = {1};
+  private static final String SERVER_USAGE = "1.3.6.1.5.5.7.3.1";
+  private static final String ANY_USAGE = "2.5.29.37.0";
+  private static final String TLS_13_AUTHENTICATION_TYPE = "UNKNOWN";
 
   private final Path certificateFile;
   private final Path keyFile;
-  private final @Nullable Path caFile;
+  private final @Nullable PeerIdentity peer;
   private final AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
   private final AdvancedTlsX509TrustManager trustManager;
 
-  TlsMaterial(Path certificateFile, Path keyFile, @Nullable Path caFile) throws IOException {
+  /** What peers require of this node's certificate. */
+  record PeerIdentity(Path caFile, NodeId node, String deployment) {}
+
+  TlsMaterial(Path certificateFile, Path keyFile, @Nullable PeerIdentity peer) throws IOException {
     this.certificateFile = certificateFile;
     this.keyFile = keyFile;
-    this.caFile = caFile;
+    this.peer = peer;
     try {
       // The peer handshake checks the certificate's name against the node's, not its address.
       trustManager =
@@ -59,9 +70,9 @@ final class TlsMaterial implements FileReloader.Reloadable {
 
   @Override
   public List<Path> getFiles() {
-    return caFile == null
+    return peer == null
         ? List.of(certificateFile, keyFile)
-        : List.of(certificateFile, keyFile, caFile);
+        : List.of(certificateFile, keyFile, peer.caFile());
   }
 
   @Override
@@ -73,13 +84,41 @@ final class TlsMaterial implements FileReloader.Reloadable {
       if (!isKeyOf(key, chain[0])) {
         throw new IOException(keyFile + " is not the key of " + certificateFile);
       }
-      if (caFile != null) {
-        trustManager.updateTrustCredentials(readCertificates(caFile));
+      if (peer == null) {
+        // Clients have their own CAs, so only the certificate's own usages can be checked.
+        checkServerUsage(chain[0]);
+      } else {
+        X509Certificate[] authorities = readCertificates(peer.caFile());
+        checkPeerChain(chain, authorities);
+        PeerCertificates.checkName(chain[0], peer.node(), peer.deployment());
+        trustManager.updateTrustCredentials(authorities);
       }
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use " + certificateFile + " with " + keyFile + ": " + e, e);
     }
     keyManager.updateIdentityCredentials(chain, key);
+  }
+
+  private static void checkServerUsage(X509Certificate certificate) throws CertificateException {
+    List<String> usages = certificate.getExtendedKeyUsage();
+    if (usages != null && !usages.contains(SERVER_USAGE) && !usages.contains(ANY_USAGE)) {
+      throw new CertificateException("its extended key usage lacks server authentication");
+    }
+  }
+
+  /** Open connections survive a reload, so peers would refuse a bad chain only much later. */
+  private static void checkPeerChain(X509Certificate[] chain, X509Certificate[] authorities)
+      throws GeneralSecurityException, IOException {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    for (int index = 0; index < authorities.length; index++) {
+      store.setCertificateEntry("ca-" + index, authorities[index]);
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(store);
+    var verifier = (X509TrustManager) factory.getTrustManagers()[0];
+    verifier.checkClientTrusted(chain, TLS_13_AUTHENTICATION_TYPE);
+    verifier.checkServerTrusted(chain, TLS_13_AUTHENTICATION_TYPE);
   }
 
   private PrivateKey readKey() throws IOException {
