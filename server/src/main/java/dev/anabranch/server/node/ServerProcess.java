@@ -1,5 +1,6 @@
 package dev.anabranch.server.node;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
@@ -43,6 +44,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -233,7 +235,21 @@ public final class ServerProcess implements Closeable {
         RocksStore.open(
             config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
     resources.register(rocksStore::close);
+    loadZstandard(config.dataDirectory().resolve("store"));
     return rocksStore;
+  }
+
+  /**
+   * By default the first use extracts the library to {@code java.io.tmpdir}. If that failed, a
+   * ready node could read no packed history.
+   */
+  private static void loadZstandard(Path directory) throws IOException {
+    try {
+      Native.load(directory.toFile());
+    } catch (LinkageError error) {
+      throw new IOException(
+          "cannot load the Zstandard library in " + directory + ": " + error.getMessage(), error);
+    }
   }
 
   private static BufferedStore addStoreLayers(
