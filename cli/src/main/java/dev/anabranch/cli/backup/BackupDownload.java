@@ -11,6 +11,7 @@ import dev.anabranch.protocol.backup.OpenBackupRequest;
 import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.server.api.backup.BackupFiles;
+import dev.anabranch.server.api.backup.BlockVerifier;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -64,16 +65,37 @@ final class BackupDownload {
   private void downloadGroup(BackupManifest manifest, SnapshotInfo snapshot) throws IOException {
     long position = 0;
     ByteString startKey = ByteString.EMPTY;
+    var blocks = new BlockVerifier(snapshot.getId());
     StateChunk chunk;
     do {
       var request = BackupChunkRequest.newBuilder().setSnapshot(snapshot).setStartKey(startKey);
-      chunk = callWithRetries(call -> call.downloadBackupChunk(request.build()));
+      chunk = downloadChunk(request.build(), blocks);
       startKey = chunk.getNextKey();
       long endPosition = files.writeChunk(snapshot.getId(), position, chunk);
       writtenBytes += endPosition - position;
       position = endPosition;
       runPeriodicTasks(manifest, snapshot);
     } while (!chunk.getLast());
+  }
+
+  private StateChunk downloadChunk(BackupChunkRequest request, BlockVerifier blocks)
+      throws IOException {
+    try {
+      StateChunk chunk = callWithRetries(call -> call.downloadBackupChunk(request));
+      blocks.addChunk(chunk);
+      return chunk;
+    } catch (StatusRuntimeException exception) {
+      if (exception.getStatus().getCode() == Status.Code.DATA_LOSS) {
+        blocks
+            .findNextWorkflow()
+            .ifPresent(
+                key ->
+                    progressPrinter.accept(
+                        "The history of workflow ID \"%s\" in namespace ID %s is corrupt. Delete all its runs, or restore an earlier backup."
+                            .formatted(key.workflowId(), key.namespaceId())));
+      }
+      throw exception;
+    }
   }
 
   private void runPeriodicTasks(BackupManifest manifest, SnapshotInfo snapshot) {

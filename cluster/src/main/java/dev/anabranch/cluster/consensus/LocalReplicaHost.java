@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** The {@link ReplicaHost} of a node. It passes each call and message to the group's loop. */
 public final class LocalReplicaHost implements ReplicaHost {
@@ -284,22 +283,12 @@ public final class LocalReplicaHost implements ReplicaHost {
                         .build()));
   }
 
-  /** Only a leader repairs its pages for a peer, so that two repairs cannot wait for each other. */
   private CompletableFuture<PageChunk> readPages(PageRequest request) {
     return callReplica(
-        parseGroup(request.getGroup()),
-        replica -> {
-          Supplier<CompletableFuture<PageChunk>> query =
-              () ->
-                  replica.runQuery(
-                      rows ->
-                          rows.readPageChunk(request).toBuilder()
-                              .setSlowCommits(host.commitLatency().recordChunk())
-                              .build());
-          return replica.isLeader()
-              ? replica.getPageRepair().runWithRepair(query)
-              : query.get().exceptionally(PageRepair::refuseCorruptPages);
-        });
+            parseGroup(request.getGroup()),
+            replica -> replica.getPageRepair().readPageChunk(request))
+        .thenApply(
+            chunk -> chunk.toBuilder().setSlowCommits(host.commitLatency().recordChunk()).build());
   }
 
   private static GroupId parseGroup(int groupNumber) {

@@ -2,9 +2,6 @@ package dev.anabranch.cluster.consensus;
 
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 
-import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.pages.CorruptPagesException;
-import dev.anabranch.cluster.pages.PageReader;
 import dev.anabranch.cluster.pages.PageWrite;
 import dev.anabranch.cluster.pages.PageWriter;
 import dev.anabranch.cluster.transport.NodeId;
@@ -21,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>The peer must have applied every entry that this replica had at the start. A page that a later
  * entry has written here is exact, and the peer's can be older, so it stays. A page of the peer can
- * also be newer than this replica's rows; the log then writes it again.
+ * also be newer than the rows of a copy; the log then writes it again.
  */
 final class PageFetch {
   static final PeerMethod<PageRequest, PageChunk> FETCH_PAGES =
@@ -59,46 +56,33 @@ final class PageFetch {
     rows.addPageListener(listener);
   }
 
-  /** Encodes one write for each of {@code pages}. */
-  static ByteString encodePages(long firstPageIndex, byte[] pages) {
-    var writes = new WriteBatch();
-    for (int index = 0; index < pages.length / PAGE_BYTES; index++) {
-      PageWrite write =
-          PageWrite.create(firstPageIndex + index, pages, index * PAGE_BYTES, PAGE_BYTES);
-      writes.addPageWrite(write);
-    }
-    return writes.drainEncoded();
+  static int getPageCount(PageRequest request) {
+    return Math.clamp(request.getPageCount(), 1, MAX_PAGE_COUNT);
   }
 
-  /** Like {@link #encodePages}, without the corrupt pages of {@code reader}. */
-  static ByteString encodeIntactPages(PageReader reader, long firstPageIndex, int pageCount) {
-    ByteString writes = ByteString.EMPTY;
-    for (long index = firstPageIndex; index < firstPageIndex + pageCount; index++) {
-      try {
-        writes = writes.concat(encodePages(index, reader.readPages(index, 1)));
-      } catch (CorruptPagesException _) {
-        // The requester asks another replica for this page.
-      }
-    }
-    return writes;
-  }
-
-  /**
-   * Queues the pages of {@code peer}, and completes on the loop. It can be repeated after a
-   * failure.
-   */
-  CompletableFuture<PageChunk> fetchPages(NodeId peer, Duration timeout) {
+  /** Completes on the loop. It can be repeated after a failure. */
+  CompletableFuture<PageChunk> requestPages(NodeId peer, Duration timeout) {
     return host.transport()
         .call(peer, FETCH_PAGES, request, timeout)
-        .thenComposeAsync(this::awaitRowsOfChunk, replica.getLoop())
-        .whenCompleteAsync(
-            (chunk, failure) -> {
-              if (failure == null && !replica.isClosed() && rows.hasPageListener(listener)) {
-                WriteBatch.replayWrites(chunk.getWrites(), new WriteBatch(), this::storePage);
-                replica.requestCycle();
-              }
-            },
-            replica.getLoop());
+        .whenCompleteAsync((_, _) -> {}, replica.getLoop());
+  }
+
+  /** Queues one received page, unless the log or an earlier source has replaced it. */
+  void storePage(PageWrite write) {
+    int index = getRelativeIndex(write.firstPageIndex());
+    if (replica.isClosed()
+        || !rows.hasPageListener(listener)
+        || overwrittenPages.get(index)
+        || receivedPages.get(index)) {
+      return;
+    }
+    receivedPages.set(index);
+    if (request.getOmitsCorruptPages()) {
+      rows.getPages().queueRepair(write);
+    } else {
+      rows.queueCopiedPage(write);
+    }
+    replica.requestCycle();
   }
 
   /** Returns the number of pages that a peer or the log has replaced. */
@@ -114,20 +98,6 @@ final class PageFetch {
 
   void close() {
     rows.removePageListener(listener);
-  }
-
-  /** A leader's queries must not read a page that is newer than its rows. */
-  private CompletableFuture<PageChunk> awaitRowsOfChunk(PageChunk chunk) {
-    return replica.isLeader()
-        ? replica.awaitApply().thenApply(_ -> chunk)
-        : CompletableFuture.completedFuture(chunk);
-  }
-
-  private void storePage(PageWrite write) {
-    receivedPages.set(getRelativeIndex(write.firstPageIndex()));
-    if (!overwrittenPages.get(getRelativeIndex(write.firstPageIndex()))) {
-      rows.queueCopiedPage(write);
-    }
   }
 
   private void recordWrite(PageWrite write) {

@@ -89,7 +89,7 @@ final class PageRecovery {
       start += entries.size();
       List<PageWrite> writes = new ArrayList<>();
       for (LogEntry entry : assembler.assembleEntries(entries)) {
-        WriteBatch.replayWrites(entry.getWrites(), new WriteBatch(), writes::add);
+        WriteBatch.replayPageWrites(entry.getWrites(), writes::add);
       }
       for (PageWrite write : writes) {
         store.replayWrite(replica.group().getNumber(), write);

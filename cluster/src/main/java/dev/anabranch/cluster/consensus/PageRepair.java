@@ -1,134 +1,204 @@
 package dev.anabranch.cluster.consensus;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.rpc.Code;
-import dev.anabranch.cluster.consensus.raft.GroupMembers;
-import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.pages.CorruptPagesException;
+import dev.anabranch.cluster.pages.PageWrite;
+import dev.anabranch.cluster.pages.PageWriter;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.consensus.PageChunk;
-import java.time.Duration;
+import dev.anabranch.protocol.consensus.PageRequest;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Replaces a replica's corrupt pages with those of its peers. Call it on the replica's loop. */
+/** Repairs the corrupt pages that a replica's reads find. Call it on the replica's loop. */
 final class PageRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(PageRepair.class);
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
 
-  /** With two peers, this outlasts the time for which a follower defers its entries. */
-  private static final int MAX_ATTEMPT_COUNT = 16;
+  /** How often one query repairs the same pages, if the disk damages them again each time. */
+  private static final int MAX_REPAIR_COUNT = 8;
 
-  private final HostContext host;
   private final Replica replica;
+  private final ReplicaLog log;
   private final ReplicaRows rows;
 
-  PageRepair(HostContext host, Replica replica, ReplicaRows rows) {
-    this.host = host;
+  /** For each lost range, the index up to which the log is known to lack it. */
+  private final Map<PageRange, Long> searchedIndexes = new HashMap<>();
+
+  PageRepair(Replica replica, ReplicaLog log, ReplicaRows rows) {
     this.replica = replica;
+    this.log = log;
     this.rows = rows;
   }
 
-  /** Rethrows {@code failure} of a read for a peer, which then asks another replica. */
-  static PageChunk refuseCorruptPages(Throwable failure) {
-    if (Futures.unwrapFailure(failure) instanceof CorruptPagesException) {
-      throw new ApiException(Code.DATA_LOSS, "these pages are corrupt on this node too");
-    }
-    throw Futures.requireApiException(failure);
-  }
-
-  /** Repeats {@code query} after each repair. Fails if the same pages are corrupt again. */
+  /**
+   * Repeats {@code query} after each repair. Fails with {@code DATA_LOSS} only if it still needs
+   * pages that no source has had.
+   */
   <T> CompletableFuture<T> runWithRepair(Supplier<CompletableFuture<T>> query) {
-    return runWithRepair(query, Set.of());
-  }
-
-  private <T> CompletableFuture<T> runWithRepair(
-      Supplier<CompletableFuture<T>> query, Set<PageRange> repairedRanges) {
     return query
         .get()
-        .exceptionallyCompose(
-            failure -> {
-              if (!(Futures.unwrapFailure(failure) instanceof CorruptPagesException corruption)) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              var range = new PageRange(corruption.getFirstPageIndex(), corruption.getPageCount());
-              String description = replica.getGroupId() + ": " + corruption.getMessage();
-              if (repairedRanges.contains(range)) {
-                throw new ApiException(Code.DATA_LOSS, description + ", also on another replica");
-              }
-              LOGGER.error("{}. Repairing them from a peer", description, corruption);
-              return repairRange(range)
-                  .thenCompose(
-                      _ ->
-                          runWithRepair(
-                              query, Sets.union(repairedRanges, Set.of(range)).immutableCopy()));
-            });
-  }
-
-  private CompletableFuture<?> repairRange(PageRange range) {
-    int pageCount = Math.min(range.pageCount(), PageFetch.MAX_PAGE_COUNT);
-    var fetch =
-        new PageFetch(host, replica, rows, range.firstPageIndex(), pageCount, /* isRepair= */ true);
-    return fetchFromPeers(fetch, 0, new HashSet<>())
-        .whenComplete((_, _) -> fetch.close())
-        .thenCompose(
-            _ -> {
-              host.runtime()
-                  .getMeterRegistry()
-                  .counter("anabranch.pages.repaired")
-                  .increment(fetch.countReplacedPages());
-              return pageCount == range.pageCount()
-                  ? CompletableFuture.completedFuture(true)
-                  : repairRange(
-                          new PageRange(
-                              range.firstPageIndex() + pageCount, range.pageCount() - pageCount))
-                      .thenApply(_ -> true);
-            });
+        .exceptionallyCompose(failure -> new RepeatedQuery<>(query).handleFailure(failure));
   }
 
   /**
-   * Merges the intact pages of the peers. A leader waits for them, because the queries of an open
-   * session expect no timeout.
+   * Reads pages for a peer. Only a leader first repairs them, and only for a copy, so that two
+   * repairs cannot wait for each other. A copy omits a lost page, whose checksum row it has.
    */
-  private CompletableFuture<Void> fetchFromPeers(
-      PageFetch fetch, int attemptIndex, Set<NodeId> answeredPeers) {
-    List<NodeId> peers =
-        GroupMembers.decode(rows.getApplied().getMembers()).getAllMembers().stream()
-            .filter(
-                node ->
-                    !node.equals(host.transport().getLocalNode()) && !answeredPeers.contains(node))
-            .toList();
-    if (peers.isEmpty()
-        || replica.isClosed()
-        || (attemptIndex >= MAX_ATTEMPT_COUNT && !replica.isLeader())) {
-      return CompletableFuture.failedFuture(
-          new ApiException(
-              peers.isEmpty() ? Code.DATA_LOSS : Code.UNAVAILABLE,
-              replica.getGroupId() + " has corrupt pages, and no other replica has supplied them"));
-    }
-    NodeId peer = peers.get(attemptIndex % peers.size());
-    return fetch
-        .fetchPages(peer, FETCH_TIMEOUT)
-        .handle((_, failure) -> failure == null)
+  CompletableFuture<PageChunk> readPageChunk(PageRequest request) {
+    Supplier<CompletableFuture<PageChunk>> query =
+        () -> replica.runQuery(_ -> rows.readPageChunk(request));
+    return query
+        .get()
         .thenCompose(
-            hasAnswered -> {
-              if (!hasAnswered) {
-                return Futures.awaitDelay(replica.getLoop(), ReplicatedLog.TICK_INTERVAL)
-                    .thenCompose(_ -> fetchFromPeers(fetch, attemptIndex + 1, answeredPeers));
+            chunk -> {
+              if (chunk.getOmittedPageCount() == 0 || request.getOmitsCorruptPages()) {
+                return CompletableFuture.completedFuture(chunk);
               }
-              answeredPeers.add(peer);
-              return fetch.isComplete()
-                  ? CompletableFuture.<Void>completedFuture(null)
-                  : fetchFromPeers(fetch, attemptIndex + 1, answeredPeers);
+              if (!replica.isLeader()) {
+                throw new ApiException(
+                    Code.UNAVAILABLE, "these pages are corrupt on this follower");
+              }
+              return scrubPages(request.getFirstPageIndex(), PageFetch.getPageCount(request))
+                  .thenCompose(_ -> query.get());
             });
   }
 
-  private record PageRange(long firstPageIndex, int pageCount) {}
+  /** Repairs each corrupt page of the range that a source has, and logs the others. */
+  CompletableFuture<Void> scrubPages(long firstPageIndex, int pageCount) {
+    long appliedIndex = rows.getApplied().getIndex();
+    return replica
+        .runBulkQuery(_ -> rows.findCorruptPages(firstPageIndex, pageCount))
+        .thenCompose(
+            corruptPages -> {
+              if (corruptPages.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              // After a restart or a copy, the file can have the pages of entries that the rows
+              // lack.
+              return new LoggedPages(replica, log, firstPageIndex, pageCount)
+                  .readLastWrites(appliedIndex, log.getDurableIndex())
+                  .thenCompose(
+                      writes -> {
+                        writes.forEach(
+                            write ->
+                                corruptPages.clear(
+                                    (int) (write.firstPageIndex() - firstPageIndex)));
+                        return repairRuns(firstPageIndex, corruptPages);
+                      });
+            });
+  }
+
+  private CompletableFuture<Void> repairRuns(long firstPageIndex, BitSet corruptPages) {
+    int startIndex = corruptPages.nextSetBit(0);
+    if (startIndex < 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    int endIndex =
+        Math.min(corruptPages.nextClearBit(startIndex), startIndex + PageFetch.MAX_PAGE_COUNT);
+    corruptPages.clear(startIndex, endIndex);
+    return repairRange(
+            new CorruptPagesException(firstPageIndex + startIndex, endIndex - startIndex))
+        .thenCompose(_ -> repairRuns(firstPageIndex, corruptPages));
+  }
+
+  /** Completes with false if no source has some of the pages. */
+  private CompletableFuture<Boolean> repairRange(CorruptPagesException corruption) {
+    LOGGER.error(
+        "{}: {}. Repairing them", replica.getGroupId(), corruption.getMessage(), corruption);
+    PageRange range = PageRange.create(corruption);
+    return new PageRangeRepair(
+            replica, rows, range.firstPageIndex(), range.pageCount(), corruption.getCandidates())
+        .repairPages(receiver -> searchLog(range, receiver))
+        .thenApply(
+            isRepaired -> {
+              if (!isRepaired) {
+                LOGGER.error("{}", describeLoss(corruption));
+              }
+              return isRepaired;
+            });
+  }
+
+  /** A leader can apply an entry before its own log has synced it. */
+  private CompletableFuture<Void> searchLog(PageRange range, PageWriter receiver) {
+    long lastIndex = rows.getApplied().getIndex();
+    var synced = new CompletableFuture<Void>();
+    replica.getHost().writeAheadLog().sync(() -> synced.complete(null));
+    return synced.thenComposeAsync(
+        _ -> searchSyncedLog(range, receiver, lastIndex), replica.getLoop());
+  }
+
+  private CompletableFuture<Void> searchSyncedLog(
+      PageRange range, PageWriter receiver, long lastIndex) {
+    var search = new LoggedPages(replica, log, range.firstPageIndex(), range.pageCount());
+    long searchedIndex = searchedIndexes.getOrDefault(range, -1L);
+    CompletableFuture<List<PageWrite>> lastWrites =
+        searchedIndex < log.getBaseIndex()
+            ? search.readLastWritesFromBase(lastIndex)
+            : search.readLastWrites(searchedIndex, lastIndex);
+    return lastWrites.thenAccept(
+        writes -> {
+          writes.forEach(receiver::addPageWrite);
+          if (writes.isEmpty()) {
+            searchedIndexes.put(range, lastIndex);
+          }
+        });
+  }
+
+  private String describeLoss(CorruptPagesException corruption) {
+    return "%s: %s, and no replica has an intact copy"
+        .formatted(replica.getGroupId(), corruption.getMessage());
+  }
+
+  /** The part of a run of corrupt pages that one repair covers. */
+  private record PageRange(long firstPageIndex, int pageCount) {
+    static PageRange create(CorruptPagesException corruption) {
+      return new PageRange(
+          corruption.getFirstPageIndex(),
+          Math.min(corruption.getPageCount(), PageFetch.MAX_PAGE_COUNT));
+    }
+  }
+
+  private final class RepeatedQuery<T> {
+    private final Supplier<CompletableFuture<T>> query;
+    private final Multiset<PageRange> repairedRanges = HashMultiset.create();
+    private final Set<PageRange> lostRanges = new HashSet<>();
+
+    RepeatedQuery(Supplier<CompletableFuture<T>> query) {
+      this.query = query;
+    }
+
+    /** The query also runs again after a failed repair, because it may no longer need the pages. */
+    CompletableFuture<T> handleFailure(Throwable failure) {
+      if (!(Futures.unwrapFailure(failure) instanceof CorruptPagesException corruption)) {
+        return CompletableFuture.failedFuture(failure);
+      }
+      PageRange range = PageRange.create(corruption);
+      if (lostRanges.contains(range)) {
+        throw new ApiException(Code.DATA_LOSS, describeLoss(corruption));
+      }
+      if (repairedRanges.count(range) == MAX_REPAIR_COUNT) {
+        throw new ApiException(
+            Code.UNAVAILABLE,
+            "%s: %s on this node after %d repairs"
+                .formatted(replica.getGroupId(), corruption.getMessage(), MAX_REPAIR_COUNT));
+      }
+      return repairRange(corruption)
+          .thenCompose(
+              isRepaired -> {
+                (isRepaired ? repairedRanges : lostRanges).add(range);
+                return query.get().exceptionallyCompose(this::handleFailure);
+              });
+    }
+  }
 }

@@ -55,14 +55,7 @@ final class PageScrubber {
     isReading = true;
     scrubbedPages.increment(pageCount);
     Futures.handleOutcome(
-        replica
-            .getPageRepair()
-            .runWithRepair(
-                () ->
-                    replica.runBulkQuery(
-                        rows ->
-                            rows.readCompleteSnapshot(
-                                reader -> reader.readPages(firstPageIndex, pageCount)))),
+        replica.getPageRepair().scrubPages(firstPageIndex, pageCount),
         replica.getLoop(),
         (_, _) -> isReading = false);
   }

@@ -90,16 +90,17 @@ final class PageTransfer {
     var fetch =
         new PageFetch(host, replica, rows, firstPageIndex, pageCount, /* isRepair= */ false);
     Futures.handleOutcome(
-        fetch.fetchPages(leader, FETCH_TIMEOUT),
+        fetch.requestPages(leader, FETCH_TIMEOUT),
         replica.getLoop(),
         (chunk, failure) -> {
-          fetch.close();
           if (failure == null) {
+            WriteBatch.replayPageWrites(chunk.getWrites(), fetch::storePage);
             host.transferPacer().recordFetch(startNanos, chunk.getSlowCommits());
             finishFetch(chunk);
           } else {
             replica.getLoop().schedule(ReplicatedLog.TICK_INTERVAL, retry);
           }
+          fetch.close();
         });
   }
 

@@ -80,7 +80,7 @@ final class Replica {
             log,
             group,
             recovered.applied());
-    pageRepair = new PageRepair(host, this, rows);
+    pageRepair = new PageRepair(this, log, rows);
     scrubber = new PageScrubber(this, log, rows.getPages(), host.runtime());
     recovered.reconcileDisk(log, rows);
     lineage = group.equals(GroupId.GLOBAL_METADATA) ? new GlobalLineage(host, log) : null;
@@ -364,13 +364,9 @@ final class Replica {
         group, dropped.build(), new EntryIndex(), rows.getApplied(), false, null);
   }
 
-  /** Completes once the replica has applied the entries that it knows to be committed now. */
-  CompletableFuture<Void> awaitApply() {
-    return awaitApply(replicatedLog.getCommitIndex());
-  }
-
-  private CompletableFuture<Void> awaitApply(long index) {
-    return isClosed || getAppliedIndex() + applier.getFragmentCount() >= index
+  /** Completes once the replica has applied the committed entry {@code index}, or has closed. */
+  CompletableFuture<Void> awaitApply(long index) {
+    return isClosed || getAppliedIndex() >= index
         ? CompletableFuture.completedFuture(null)
         : Futures.awaitDelay(getLoop(), APPLY_POLL_INTERVAL).thenCompose(_ -> awaitApply(index));
   }

@@ -7,9 +7,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.raft.EntryIds;
+import dev.anabranch.cluster.pages.CheckedPages;
 import dev.anabranch.cluster.pages.GroupPages;
 import dev.anabranch.cluster.pages.GroupReader;
-import dev.anabranch.cluster.pages.PageReader;
+import dev.anabranch.cluster.pages.PageChecksums;
 import dev.anabranch.cluster.pages.PageWrite;
 import dev.anabranch.cluster.pages.PageWriter;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -27,6 +28,7 @@ import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.protocol.consensus.TransferProgress;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -140,6 +142,14 @@ final class ReplicaRows {
     pages.queueWrite(write, applied.getLastPageWrite().getIndex(), 0);
   }
 
+  /** Returns one write for each page of the range that must have only zeros. It blocks. */
+  ByteString readZeroPages(long firstPageIndex, int pageCount) {
+    var writes = new WriteBatch();
+    readSnapshot(rows -> PageChecksums.readChecksums(rows, firstPageIndex, pageCount))
+        .writeZeroPages(writes);
+    return writes.drainEncoded();
+  }
+
   /**
    * Makes the state incomplete until the pages have been copied. It blocks until that is durable,
    * because the next write can extend the file, which would hide the loss from the next start.
@@ -176,7 +186,7 @@ final class ReplicaRows {
 
   /** Like {@link #readSnapshot}. Later writes of pages stay in memory until it returns. */
   <T> T readWithPages(Function<? super GroupReader, T> query) {
-    return readPinned((_, reader) -> query.apply(reader));
+    return readPinned((snapshot, pin) -> query.apply(createReader(snapshot, pin)));
   }
 
   /**
@@ -184,45 +194,74 @@ final class ReplicaRows {
    */
   <T> T readCompleteSnapshot(Function<? super GroupReader, T> query) {
     return readPinned(
-        (snapshot, reader) -> {
+        (snapshot, pin) -> {
           readCompleteState(snapshot);
-          return query.apply(reader);
+          return query.apply(createReader(snapshot, pin));
         });
   }
 
-  /** Reads pages for a {@link PageFetch}. It blocks, and any thread can call it. */
-  PageChunk readPageChunk(PageRequest request) {
-    long firstPageIndex = request.getFirstPageIndex();
-    int pageCount = Math.clamp(request.getPageCount(), 1, PageFetch.MAX_PAGE_COUNT);
+  /** Returns the corrupt pages, relative to {@code firstPageIndex}. It blocks. */
+  BitSet findCorruptPages(long firstPageIndex, int pageCount) {
     return readPinned(
-        (snapshot, reader) -> {
-          long appliedIndex = readCompleteState(snapshot).getIndex();
-          if (appliedIndex < request.getRequiredIndex()) {
+        (snapshot, pin) -> {
+          readCompleteState(snapshot);
+          return readPages(snapshot, pin, firstPageIndex, pageCount).getCorruptPages();
+        });
+  }
+
+  /**
+   * Reads the intact pages for a {@link PageFetch}. It blocks, and any thread can call it. A
+   * replica that is still copying has none for a repair, on which its own copy can be waiting.
+   */
+  PageChunk readPageChunk(PageRequest request) {
+    return readPinned(
+        (snapshot, pin) -> {
+          if (request.getOmitsCorruptPages() && readState(snapshot).hasTransfer()) {
+            return PageChunk.getDefaultInstance();
+          }
+          AppliedState state = readCompleteState(snapshot);
+          if (state.getIndex() < request.getRequiredIndex()) {
             throw new ApiException(
                 Code.UNAVAILABLE, "this node has not applied entry " + request.getRequiredIndex());
           }
+          var writes = new WriteBatch();
+          CheckedPages checked =
+              readPages(
+                  snapshot, pin, request.getFirstPageIndex(), PageFetch.getPageCount(request));
+          checked.writeIntactPages(writes);
           return PageChunk.newBuilder()
               .setTotalPageCount(pages.getPageCount())
-              .setWrites(
-                  request.getOmitsCorruptPages()
-                      ? PageFetch.encodeIntactPages(reader, firstPageIndex, pageCount)
-                      : PageFetch.encodePages(
-                          firstPageIndex, reader.readPages(firstPageIndex, pageCount)))
+              .setLastWriteIndex(state.getLastPageWrite().getIndex())
+              .setOmittedPageCount(checked.getCorruptPages().cardinality())
+              .setWrites(writes.drainEncoded())
               .build();
         });
   }
 
-  GroupReader createReader(KeyValueReader snapshot, PageReader pageReader) {
-    return GroupReader.combineReaders(keySpace.createReader(snapshot), pageReader);
+  /** {@code snapshot} is one of the whole store. */
+  PageChecksums readChecksums(KeyValueReader snapshot, long firstPageIndex, int pageCount) {
+    return PageChecksums.readChecksums(keySpace.createReader(snapshot), firstPageIndex, pageCount);
   }
 
-  /** {@code query} receives the snapshot of the whole store, and this group's part of it. */
-  private <T> T readPinned(BiFunction<KeyValueReader, GroupReader, T> query) {
+  private GroupReader createReader(KeyValueReader snapshot, GroupPages.Pin pin) {
+    return GroupReader.combineReaders(
+        keySpace.createReader(snapshot),
+        (firstPageIndex, pageCount) ->
+            readPages(snapshot, pin, firstPageIndex, pageCount).getContent());
+  }
+
+  private CheckedPages readPages(
+      KeyValueReader snapshot, GroupPages.Pin pin, long firstPageIndex, int pageCount) {
+    return pin.readPages(
+        readChecksums(snapshot, firstPageIndex, pageCount),
+        () -> readCompleteState(snapshot).getIndex());
+  }
+
+  /** {@code query} receives a snapshot of the whole store. */
+  private <T> T readPinned(BiFunction<KeyValueReader, GroupPages.Pin, T> query) {
     try (GroupPages.Pin pin = pages.openPin();
         KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      return query.apply(
-          snapshot,
-          createReader(snapshot, pin.createReader(() -> readCompleteState(snapshot).getIndex())));
+      return query.apply(snapshot, pin);
     }
   }
 
@@ -307,10 +346,13 @@ final class ReplicaRows {
     store.write(batch -> saveApplied(applied.toBuilder().clearTransfer().build(), batch));
   }
 
-  private AppliedState readCompleteState(KeyValueReader snapshot) {
+  private AppliedState readState(KeyValueReader snapshot) {
     byte[] value = snapshot.get(appliedStateKey);
-    AppliedState state =
-        value == null ? AppliedState.getDefaultInstance() : parseAppliedState(value);
+    return value == null ? AppliedState.getDefaultInstance() : parseAppliedState(value);
+  }
+
+  private AppliedState readCompleteState(KeyValueReader snapshot) {
+    AppliedState state = readState(snapshot);
     if (state.hasTransfer()) {
       throw new ApiException(Code.UNAVAILABLE, "this node is still copying the group's state");
     }

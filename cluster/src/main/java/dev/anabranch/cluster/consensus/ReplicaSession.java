@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.pages.PageChecksums;
 import dev.anabranch.cluster.pages.PageWrite;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -110,6 +111,7 @@ final class ReplicaSession implements LeaderSession {
   public void addPageWrite(PageWrite write) {
     if (prepareStaging()) {
       stagedWrites.addPageWrite(write);
+      PageChecksums.writeChecksums(stagedWrites, write);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.anabranch.cluster.consensus;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.pages.CheckedPages;
 import dev.anabranch.cluster.pages.PageSnapshot;
 import dev.anabranch.cluster.pages.PageStore;
 import dev.anabranch.cluster.runtime.Futures;
@@ -58,7 +59,7 @@ final class ReplicaSnapshot implements GroupSnapshot {
           Longs.fromByteArray(startKey.substring(PAGE_KEY_PREFIX.size()).toByteArray());
       return replica
           .getPageRepair()
-          .runWithRepair(() -> replica.runQuery(_ -> readPageChunk(firstPageIndex)));
+          .runWithRepair(() -> replica.runQuery(rows -> readPageChunk(rows, firstPageIndex)));
     }
     return replica.runQuery(
         rows -> {
@@ -67,12 +68,20 @@ final class ReplicaSnapshot implements GroupSnapshot {
         });
   }
 
-  private StateChunk readPageChunk(long firstPageIndex) {
+  /** A chunk ends before a corrupt page, so the reader knows which page a failure refers to. */
+  private StateChunk readPageChunk(ReplicaRows rows, long firstPageIndex) {
     int pageCount = Math.clamp(pages.getPageCount() - firstPageIndex, 1, PageFetch.MAX_PAGE_COUNT);
-    ByteString writes =
-        PageFetch.encodePages(firstPageIndex, pages.readPages(firstPageIndex, pageCount));
+    CheckedPages checked = pages.readPages(rows.readChecksums(snapshot, firstPageIndex, pageCount));
+    int corruptIndex = checked.getCorruptPages().nextSetBit(0);
+    if (corruptIndex > 0) {
+      pageCount = corruptIndex;
+      checked = pages.readPages(rows.readChecksums(snapshot, firstPageIndex, pageCount));
+    }
+    checked.requireIntact();
+    var writes = new WriteBatch();
+    checked.writeIntactPages(writes);
     return continueAtPage(
-        StateChunk.newBuilder().setAppliedEntry(appliedEntry).setWrites(writes),
+        StateChunk.newBuilder().setAppliedEntry(appliedEntry).setWrites(writes.drainEncoded()),
         firstPageIndex + pageCount);
   }
 

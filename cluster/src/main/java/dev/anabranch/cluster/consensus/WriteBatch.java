@@ -37,6 +37,11 @@ public final class WriteBatch implements KeyValueWriter, PageWriter {
     replayWrites(encoded, writer, _ -> {});
   }
 
+  /** Makes only the writes of pages. */
+  public static void replayPageWrites(ByteString encoded, PageWriter pageWriter) {
+    replayWrites(encoded, new WriteBatch(), pageWriter);
+  }
+
   /** Also makes the writes of pages, whose content shares the memory of {@code encoded}. */
   public static void replayWrites(
       ByteString encoded, KeyValueWriter writer, PageWriter pageWriter) {

@@ -59,9 +59,22 @@ public final class GroupPages {
     addToQueue(new QueuedWrite(write, entryIndex, logPosition));
   }
 
-  /** Deletes all pages once the record at {@code logPosition} is durable. */
+  /**
+   * Queues the current content of one corrupt page, for every reader. A queued write of that page
+   * is a repair itself, and earlier readers must not get its content.
+   */
+  public synchronized void queueRepair(PageWrite write) {
+    if (listWrites(write.firstPageIndex(), write.getEndPageIndex()).isEmpty()) {
+      queueWrite(write, 0, 0);
+    }
+  }
+
+  /**
+   * Deletes all pages once the record at {@code logPosition} is durable. Open readers fail at once.
+   */
   public synchronized void queueDeletion(long logPosition) {
     pins.forEach(pin -> pin.isOutdated = true);
+    snapshots.forEach(PageSnapshot::close);
     if (getPageCount() > 0) {
       addToQueue(new QueuedWrite(null, 0, logPosition));
     }
@@ -152,15 +165,6 @@ public final class GroupPages {
     return corruptPages;
   }
 
-  /** Reports only the first run, so that its repair needs no page that is intact here. */
-  static void checkIntact(long firstPageIndex, BitSet corruptPages) {
-    int firstIndex = corruptPages.nextSetBit(0);
-    if (firstIndex >= 0) {
-      throw new CorruptPagesException(
-          firstPageIndex + firstIndex, corruptPages.nextClearBit(firstIndex) - firstIndex);
-    }
-  }
-
   private synchronized List<QueuedWrite> listWrites(long startPageIndex, long endPageIndex) {
     List<QueuedWrite> overlapping = new ArrayList<>();
     for (QueuedWrite queued : queue) {
@@ -180,7 +184,6 @@ public final class GroupPages {
     NavigableMap<Long, ByteString> contentByIndex = new TreeMap<>();
     for (QueuedWrite queued : writes) {
       if (queued.write == null) {
-        snapshots.forEach(PageSnapshot::close);
         contentByIndex.clear();
         file.deleteFile();
       } else {
@@ -244,15 +247,14 @@ public final class GroupPages {
     /**
      * Returns the pages after the entry {@code entryIndex}, which was applied at or after the pin.
      */
-    public PageReader createReader(LongSupplier entryIndex) {
-      return (firstPageIndex, pageCount) -> {
-        byte[] pages = new byte[Math.multiplyExact(pageCount, PAGE_BYTES)];
-        checkIntact(firstPageIndex, readPages(firstPageIndex, pages, entryIndex));
-        if (isOutdated) {
-          throw new ApiException(Code.UNAVAILABLE, "the replica has deleted its pages");
-        }
-        return pages;
-      };
+    public CheckedPages readPages(PageChecksums expected, LongSupplier entryIndex) {
+      byte[] pages = new byte[Math.multiplyExact(expected.getPageCount(), PAGE_BYTES)];
+      BitSet invalidPages =
+          GroupPages.this.readPages(expected.getFirstPageIndex(), pages, entryIndex);
+      if (isOutdated) {
+        throw new ApiException(Code.UNAVAILABLE, "the replica has deleted its pages");
+      }
+      return new CheckedPages(expected, pages, invalidPages);
     }
 
     @Override

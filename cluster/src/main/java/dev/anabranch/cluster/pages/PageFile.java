@@ -14,11 +14,14 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A file of pages, which its first write creates. Reads can run concurrently with one writer. */
 final class PageFile {
   static final String DIRECTORY = "pages";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(PageFile.class);
   private static final int MAX_PAGES_PER_CALL = 64;
   private static final ThreadLocal<ByteBuffer> READ_BUFFER =
       ThreadLocal.withInitial(() -> DirectChannels.allocateBlocks(MAX_PAGES_PER_CALL));
@@ -65,19 +68,28 @@ final class PageFile {
   }
 
   /**
-   * Fills the zeroed {@code pages}. Returns the corrupt ones, relative to {@code firstPageIndex}.
+   * Fills the zeroed {@code pages}. Returns the unreadable and the invalid ones, relative to {@code
+   * firstPageIndex}.
    */
   BitSet readPages(long firstPageIndex, byte[] pages) {
     var corruptPages = new BitSet();
     int storedCount = Math.clamp(pageCount - firstPageIndex, 0, pages.length / PAGE_BYTES);
     DiskFile opened = file;
+    int maxCallCount = MAX_PAGES_PER_CALL;
     for (int index = 0; opened != null && index < storedCount; ) {
-      int callCount = Math.min(storedCount - index, MAX_PAGES_PER_CALL);
+      int callCount = Math.min(storedCount - index, maxCallCount);
       ByteBuffer blocks = READ_BUFFER.get().clear().limit(callCount * BLOCK_BYTES);
       try {
         opened.read((firstPageIndex + index) * BLOCK_BYTES, blocks);
       } catch (IOException exception) {
-        throw new CorruptPagesException(firstPageIndex + index, callCount, exception);
+        // One bad sector fails the whole call, so the remaining pages are read singly.
+        maxCallCount = 1;
+        if (callCount == 1) {
+          LOGGER.warn(
+              "Cannot read page {} of {}: {}", firstPageIndex + index, path, exception.toString());
+          corruptPages.set(index++);
+        }
+        continue;
       }
       // The file can be growing.
       blocks.flip();

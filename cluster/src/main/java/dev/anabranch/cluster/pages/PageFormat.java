@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 
 /**
  * A page on disk is one block: its content, and the CRC32C of that content XOR the page's index. A
- * block of zeros is valid too.
+ * block of zeros is valid too, so only {@link PageChecksums} shows that a page is the expected one.
  */
 final class PageFormat {
   static final int BLOCK_BYTES = PAGE_BYTES + Integer.BYTES;

@@ -8,7 +8,8 @@ public interface PageReader {
   /**
    * Returns {@code pageCount * PAGE_BYTES} bytes. A page that was never written has only zeros.
    *
-   * @throws CorruptPagesException if a page does not match its checksum
+   * @throws CorruptPagesException if a page is unreadable, or differs from its {@link
+   *     PageChecksums}
    */
   byte[] readPages(long firstPageIndex, int pageCount);
 }

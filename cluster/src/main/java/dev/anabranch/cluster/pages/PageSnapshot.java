@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.pages;
 
+import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * A group's pages at one entry, for as long as a backup takes. Before the writer first replaces a
  * page, it appends the old content to this snapshot's file. Thread-safe.
  */
-public final class PageSnapshot implements PageReader, AutoCloseable {
+public final class PageSnapshot implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PageSnapshot.class);
 
   private final GroupPages source;
@@ -42,10 +44,25 @@ public final class PageSnapshot implements PageReader, AutoCloseable {
     return pageCount;
   }
 
+  /**
+   * Fails with {@code ABORTED} if the preserved version of a page is corrupt, because the peers
+   * have replaced theirs too.
+   */
+  public CheckedPages readPages(PageChecksums expected) {
+    long firstPageIndex = expected.getFirstPageIndex();
+    byte[] pages = new byte[Math.multiplyExact(expected.getPageCount(), PAGE_BYTES)];
+    var checked = new CheckedPages(expected, pages, readStoredPages(firstPageIndex, pages));
+    if (checked.getCorruptPages().stream()
+        .anyMatch(index -> fileIndexesByPage.containsKey(firstPageIndex + index))) {
+      throw new ApiException(
+          Code.ABORTED, "a corrupt page was replaced during the backup; start it again");
+    }
+    return checked;
+  }
+
   /** A page that is not preserved after the read of the source was unchanged during that read. */
-  @Override
-  public byte[] readPages(long firstPageIndex, int readCount) {
-    byte[] pages = new byte[Math.multiplyExact(readCount, PAGE_BYTES)];
+  private BitSet readStoredPages(long firstPageIndex, byte[] pages) {
+    int readCount = pages.length / PAGE_BYTES;
     BitSet corruptPages = source.readPages(firstPageIndex, pages, () -> entryIndex);
     for (int index = 0; index < readCount; index++) {
       Long fileIndex = fileIndexesByPage.get(firstPageIndex + index);
@@ -56,10 +73,11 @@ public final class PageSnapshot implements PageReader, AutoCloseable {
       }
     }
     if (isClosed) {
-      throw new ApiException(Code.ABORTED, "the snapshot of the pages has been closed");
+      throw new ApiException(
+          Code.ABORTED,
+          "the snapshot of the pages has been closed, because the replica has moved or a page is corrupt; start the backup again");
     }
-    GroupPages.checkIntact(firstPageIndex, corruptPages);
-    return pages;
+    return corruptPages;
   }
 
   /** Runs on the writer's thread. A failure ends only this snapshot. */
@@ -70,8 +88,11 @@ public final class PageSnapshot implements PageReader, AutoCloseable {
       for (long pageIndex : pageIndexes) {
         if (pageIndex < pageCount && !fileIndexesByPage.containsKey(pageIndex)) {
           long fileIndex = (long) fileIndexesByPage.size() + addedIndexes.size();
-          contentByFileIndex.put(
-              fileIndex, UnsafeByteOperations.unsafeWrap(readPages(pageIndex, 1)));
+          byte[] page = new byte[PAGE_BYTES];
+          if (!readStoredPages(pageIndex, page).isEmpty()) {
+            throw new CorruptPagesException(pageIndex, 1);
+          }
+          contentByFileIndex.put(fileIndex, UnsafeByteOperations.unsafeWrap(page));
           addedIndexes.put(pageIndex, fileIndex);
         }
       }

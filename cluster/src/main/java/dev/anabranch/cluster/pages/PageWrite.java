@@ -51,13 +51,13 @@ public record PageWrite(long firstPageIndex, int pageCount, ByteString content) 
   }
 
   /** Returns the content of one of the pages, without its padding. */
-  ByteString getPageContent(long pageIndex) {
+  public ByteString getPageContent(long pageIndex) {
     int offset = (int) Math.min((pageIndex - firstPageIndex) * PAGE_BYTES, content.size());
     return content.substring(offset, Math.min(offset + PAGE_BYTES, content.size()));
   }
 
   /** Applies this write to {@code pages}, which start at {@code startPageIndex}. */
-  void applyToPages(long startPageIndex, byte[] pages) {
+  public void applyToPages(long startPageIndex, byte[] pages) {
     long endPageIndex = Math.min(getEndPageIndex(), startPageIndex + pages.length / PAGE_BYTES);
     for (long index = Math.max(firstPageIndex, startPageIndex); index < endPageIndex; index++) {
       int offset = (int) (index - startPageIndex) * PAGE_BYTES;

@@ -2,6 +2,7 @@ package dev.anabranch.cluster.consensus;
 
 import com.google.common.primitives.Longs;
 import dev.anabranch.cluster.pages.GroupReader;
+import dev.anabranch.cluster.pages.PageChecksums;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.simulator.environment.Scheduler;
@@ -156,6 +157,9 @@ final class Ledger {
     writer.put(Longs.toByteArray(link.sequence()), value);
     if (pages != null) {
       writer.addPageWrite(LedgerPages.createWrite(link.hash()));
+      if (link.sequence() == 1) {
+        PageChecksums.markComplete(writer);
+      }
     }
     if (paddingBytes > 0) {
       byte[] paddingKey = Longs.toByteArray(Long.MAX_VALUE / 2);

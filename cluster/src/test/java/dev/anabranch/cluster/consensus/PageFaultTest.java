@@ -1,8 +1,11 @@
 package dev.anabranch.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.pages.MemoryPages;
+import dev.anabranch.cluster.pages.PageReader;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.DiskFile;
 import dev.anabranch.cluster.transport.NodeId;
@@ -10,10 +13,12 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.consensus.StateChunk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,6 +210,129 @@ final class PageFaultTest {
                   .sequence())
           .isEqualTo(sequence);
     }
+  }
+
+  @Test
+  void leaderRepairsAnUnreadablePageForItsFirstRead() {
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    cluster.getMachine(leader).getDisk().markUnreadable(PAGE_FILE, 3 * 4096);
+    ledger.expectCorruptPage(3);
+
+    verifyReplica(leader);
+
+    assertThat(cluster.getCounter(leader, REPAIRED_PAGES)).isEqualTo(1);
+  }
+
+  @Test
+  void repairWaitsForTheOnlyPeerThatHasThePage() {
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    List<NodeId> followers = NODES.stream().filter(node -> !node.equals(leader)).toList();
+    int pageIndex = findPageOutsideTheLog();
+    zeroPage(leader, pageIndex);
+    zeroPage(followers.getFirst(), pageIndex);
+    cluster.getMachine(followers.getLast()).pauseProcess();
+
+    var read = cluster.getHost(leader).readLocalReplica(GROUP, ledger::verifyState);
+    cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+    assertThat(read).isNotDone();
+    cluster.getMachine(followers.getLast()).resumeProcess();
+    assertThat(cluster.getScheduler().awaitResult(read).sequence())
+        .isEqualTo(ledger.getCommittedSequence());
+  }
+
+  @Test
+  void logRepairsAPageThatNoReplicaHas() {
+    var single = ReplicaCluster.startCluster(1, ConsensusOptions.DEFAULT, NODES.subList(0, 1), 1);
+    Ledger singleLedger = single.getLedger(GROUP);
+    singleLedger.enablePages();
+    single.waitForWrites(100);
+    singleLedger.setWriting(false);
+    single.getScheduler().runFor(Duration.ofSeconds(1));
+    var disk = single.getMachine(NODES.getFirst()).getDisk();
+    for (int pageIndex = 0; pageIndex < LedgerPages.PAGE_COUNT; pageIndex++) {
+      singleLedger.expectCorruptPage(pageIndex);
+    }
+    disk.overwriteFile(PAGE_FILE, 0, disk.readFile(PAGE_FILE, 4096, 100 * 4096));
+
+    singleLedger.setWriting(true);
+    single.verifyConvergence();
+
+    assertThat(single.getCounter(NODES.getFirst(), REPAIRED_PAGES)).isGreaterThan(10);
+  }
+
+  @Test
+  void snapshotGetsAPageThatIsRepairedAfterLaterWrites() {
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    int pageIndex = findPageOutsideTheLog();
+    var disk = cluster.getMachine(leader).getDisk();
+    byte[] expectedPage = disk.readFile(PAGE_FILE, pageIndex * 4096L, PageReader.PAGE_BYTES);
+    var scheduler = cluster.getScheduler();
+    GroupSnapshot snapshot = scheduler.awaitResult(cluster.getHost(leader).openSnapshot(GROUP));
+    scheduler.awaitResult(snapshot.resumeGroup());
+    ledger.setWriting(true);
+    cluster.waitForWrites(5);
+    stopWrites();
+    disk.corruptFile(PAGE_FILE, pageIndex * 4096L);
+
+    var pages = new MemoryPages();
+    for (var chunk = StateChunk.getDefaultInstance(); !chunk.getLast(); ) {
+      chunk = scheduler.awaitResult(snapshot.readChunk(chunk.getNextKey()));
+      WriteBatch.replayPageWrites(chunk.getWrites(), pages);
+    }
+
+    assertThat(pages.readPages(pageIndex, 1)).isEqualTo(expectedPage);
+    assertThat(cluster.getCounter(leader, REPAIRED_PAGES)).isEqualTo(1);
+  }
+
+  @Test
+  void snapshotFailsAsSoonAsItsReplicaIsDropped() {
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    var scheduler = cluster.getScheduler();
+    GroupSnapshot snapshot = scheduler.awaitResult(cluster.getHost(leader).openSnapshot(GROUP));
+    scheduler.awaitResult(snapshot.resumeGroup());
+    ByteString pageKey = scheduler.awaitResult(snapshot.readChunk(ByteString.EMPTY)).getNextKey();
+    // The deletion stays queued until the log has synced it.
+    cluster.getMachine(leader).getDisk().setSyncLatency(Duration.ofSeconds(10));
+    scheduler.runFor(Duration.ofMillis(300));
+    Futures.logUnexpectedFailure(cluster.getHost(leader).dropReplica(GROUP));
+    scheduler.runFor(Duration.ofMillis(10));
+
+    assertThatThrownBy(() -> scheduler.awaitResult(snapshot.readChunk(pageKey)))
+        .hasMessageContaining("start the backup again");
+  }
+
+  /** Returns a page with content, whose last write a checkpoint has removed from the logs. */
+  private int findPageOutsideTheLog() {
+    var disk = cluster.getMachine(ledger.getLastWriter()).getDisk();
+    byte[] earlierFile = disk.readFile(PAGE_FILE, 0, LedgerPages.PAGE_COUNT * 4096);
+    ledger.setWriting(true);
+    cluster.waitForWrites(300);
+    stopWrites();
+    return IntStream.range(LedgerPages.HOT_PAGE_COUNT, LedgerPages.PAGE_COUNT)
+        .filter(index -> earlierFile[index * 4096] != 0)
+        .filter(
+            index ->
+                Arrays.equals(
+                    disk.readFile(PAGE_FILE, index * 4096L, 4096),
+                    Arrays.copyOfRange(earlierFile, index * 4096, (index + 1) * 4096)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void zeroPage(NodeId node, int pageIndex) {
+    cluster.getMachine(node).getDisk().overwriteFile(PAGE_FILE, pageIndex * 4096L, new byte[4096]);
+    ledger.expectCorruptPage(pageIndex);
+  }
+
+  private void verifyReplica(NodeId node) {
+    var read = cluster.getHost(node).readLocalReplica(GROUP, ledger::verifyState);
+    assertThat(cluster.getScheduler().awaitResult(read).sequence())
+        .isEqualTo(ledger.getCommittedSequence());
   }
 
   private void stopWrites() {

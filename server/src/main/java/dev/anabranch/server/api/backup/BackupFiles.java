@@ -215,11 +215,14 @@ public final class BackupFiles {
     return positions.get(lowIndex);
   }
 
-  /** Reads every chunk of the group, and returns the size of its file. */
+  /** Reads every chunk and history block of the group, and returns the size of its file. */
   public long verifyGroup(SnapshotId id) throws IOException {
+    var blocks = new BlockVerifier(id);
     StoredChunk stored = readChunk(id, 0);
+    blocks.addChunk(stored.chunk());
     while (!stored.chunk().getLast()) {
       stored = readChunk(id, stored.endPosition());
+      blocks.addChunk(stored.chunk());
     }
     return stored.endPosition();
   }

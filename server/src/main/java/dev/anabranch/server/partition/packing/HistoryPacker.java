@@ -1,10 +1,15 @@
 package dev.anabranch.server.partition.packing;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.partition.HistoryBlock;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.server.partition.context.PackingOptions;
 import dev.anabranch.server.partition.context.PartitionContext;
@@ -18,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,6 +45,7 @@ public final class HistoryPacker {
   private final LeaderSession session;
   private final PartitionContext context;
   private final PageAllocator allocator;
+  private final ChecksumBackfill checksumBackfill;
   private final SequencedSet<WorkflowKey> requestedKeys = new LinkedHashSet<>();
 
   /** Completes when the last change that was queued for the workflow has been staged. */
@@ -50,10 +57,12 @@ public final class HistoryPacker {
     this.session = session;
     this.context = context;
     this.allocator = allocator;
+    checksumBackfill = new ChecksumBackfill(session, context.getRuntime(), this, allocator);
   }
 
   public void start() {
     freeAbandonedPages();
+    checksumBackfill.start();
   }
 
   /**
@@ -99,9 +108,51 @@ public final class HistoryPacker {
     }
   }
 
+  /** Frees the blocks that end before {@code boundaryId} and are corrupt on every replica. */
+  public CompletableFuture<Void> discardCorruptBlocks(WorkflowKey key, TransitionId boundaryId) {
+    return runExclusively(key, () -> discardCorruptBlocks(key, TransitionIds.NONE, boundaryId));
+  }
+
+  private CompletableFuture<Void> discardCorruptBlocks(
+      WorkflowKey key, TransitionId firstId, TransitionId boundaryId) {
+    return session
+        .read(
+            reader ->
+                Optional.ofNullable(new WorkflowRows(reader, key).getBlocks().findBlock(firstId)))
+        .thenCompose(
+            found -> {
+              if (found.isEmpty()
+                  || TransitionIds.isAfter(firstId, found.get().getLastId())
+                  || !TransitionIds.isAfter(boundaryId, found.get().getLastId())) {
+                return CompletableFuture.completedFuture(null);
+              }
+              TransitionId lastId = found.get().getLastId();
+              TransitionId nextId =
+                  TransitionIds.createId(
+                      lastId.getFailoverVersion(), lastId.getOriginSequence() + 1);
+              return discardIfCorrupt(key, found.get())
+                  .thenCompose(_ -> discardCorruptBlocks(key, nextId, boundaryId));
+            });
+  }
+
+  private CompletableFuture<?> discardIfCorrupt(WorkflowKey key, HistoryBlock block) {
+    return session
+        .read(reader -> new WorkflowRows(reader, key).getBlocks().readFrameBytes(block, 0))
+        .exceptionally(
+            failure -> {
+              ApiException error = Futures.requireApiException(failure);
+              if (error.getCode() != Code.DATA_LOSS) {
+                throw error;
+              }
+              stageRemoval(key, BlockRemoval.discardTransitions(key, block));
+              return new byte[0];
+            });
+  }
+
   /** Call it in the task that deletes the rows of a deleted namespace, before it does. */
   public void abandonPages(String namespaceId) {
     allocator.abandonPages(session, namespaceId);
+    checksumBackfill.discardReads();
     freeAbandonedPages();
   }
 

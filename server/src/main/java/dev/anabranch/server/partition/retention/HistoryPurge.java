@@ -3,20 +3,25 @@ package dev.anabranch.server.partition.retention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.VerifyException;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.RunRecordScan;
+import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +52,7 @@ final class HistoryPurge {
   private final TombstoneQueue tombstones;
   private TransitionId gcWatermarkId = TransitionIds.NONE;
   private TransitionId settledId = TransitionIds.NONE;
+  private boolean hasCorruptBlocks;
 
   enum Outcome {
     FINISHED,
@@ -98,7 +104,49 @@ final class HistoryPurge {
         .thenCompose(
             plan -> plan.isPresent() ? completedFuture(plan.get()) : planFromAllRuns(snapshot))
         .thenCompose(
-            plan -> purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId())));
+            plan ->
+                purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId()), null))
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.DATA_LOSS
+                    ? purgeCorruptHistory(snapshot)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * No fold can pass a block that is corrupt on every replica. Once every run is deleted, the tip
+   * can be the boundary, and its state is known.
+   */
+  private CompletableFuture<Outcome> purgeCorruptHistory(WorkflowSnapshot snapshot) {
+    TransitionId tipId = snapshot.getBranch().getTipId();
+    if (snapshot.state().hasRun()) {
+      return completedFuture(Outcome.SKIPPED);
+    }
+    if (!settledId.equals(tipId)) {
+      return completedFuture(Outcome.RETRY);
+    }
+    Branch winner = snapshot.getBranch();
+    List<RunRecord> records = new ArrayList<>();
+    return RunRecordScan.visitRuns(
+            store,
+            key,
+            store.getPacer()::acquirePermit,
+            runRecords ->
+                runRecords.stream()
+                    .filter(record -> !TransitionIds.isAfter(record.getTransitionId(), tipId))
+                    .forEach(
+                        record ->
+                            records.add(RunRecords.removePayloads(record, /* keepsMemo= */ false))))
+        .thenCompose(
+            _ -> {
+              if (!RunRecords.selectSupersededRuns(records, winner, snapshot.purgeBoundaryId())
+                  .isEmpty()) {
+                return completedFuture(Outcome.SKIPPED);
+              }
+              hasCorruptBlocks = true;
+              return purgeToBoundary(
+                  new PurgePlan(tipId, records, List.of()), winner, snapshot.state());
+            });
   }
 
   private CompletableFuture<PurgePlan> planFromAllRuns(WorkflowSnapshot snapshot) {
@@ -128,13 +176,14 @@ final class HistoryPurge {
   }
 
   /** A snapshot carries the late signals of purged history, so too many of them retain it. */
-  private CompletableFuture<Outcome> purgeToBoundary(PurgePlan plan, Branch purgedBranch) {
+  private CompletableFuture<Outcome> purgeToBoundary(
+      PurgePlan plan, Branch purgedBranch, @Nullable WorkflowState base) {
     return store
         .readRows(key, rows -> LateSignals.fitsInPurgeBoundary(rows, purgedBranch))
         .thenCompose(
             fits ->
                 fits
-                    ? foldBranch(purgedBranch, null)
+                    ? foldBranch(purgedBranch, base)
                         .thenCompose(
                             fold ->
                                 store
@@ -221,8 +270,14 @@ final class HistoryPurge {
     Branch winner = entry.getTree().getWinningBranch();
     // A site that lacks the deletion can still win, and then these inputs must be re-injected.
     boolean keepsInputs = settlements.apply(settledId) != AcknowledgementState.ALL_SITES;
-    return new TransitionPurge(store, key, winner, boundaryId, keepsInputs)
-        .deleteRows(keepsInputs ? oldBoundaryId : TransitionIds.NONE)
+    var purge = new TransitionPurge(store, key, winner, boundaryId, keepsInputs);
+    TransitionId firstId = keepsInputs ? oldBoundaryId : TransitionIds.NONE;
+    return (hasCorruptBlocks
+            ? store
+                .getPacker()
+                .discardCorruptBlocks(key, boundaryId)
+                .thenCompose(_ -> purge.deleteRows(firstId))
+            : purge.deleteRows(firstId))
         .thenApply(_ -> Outcome.FINISHED);
   }
 }

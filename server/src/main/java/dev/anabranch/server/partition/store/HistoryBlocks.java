@@ -24,6 +24,7 @@ public final class HistoryBlocks {
   private final WorkflowKey key;
   private HistoryBlock cachedBlock = HistoryBlock.getDefaultInstance();
   private List<HistoryFrame> cachedFrames = List.of();
+  private byte[] cachedPages = {};
 
   HistoryBlocks(GroupReader reader, WorkflowKey key) {
     this.reader = reader;
@@ -71,12 +72,12 @@ public final class HistoryBlocks {
 
   /** Returns the bytes of the frames of {@code block}, from its page {@code pageOffset} on. */
   public byte[] readFrameBytes(HistoryBlock block, int pageOffset) {
-    int byteCount = block.getByteCount() - pageOffset * PageReader.PAGE_BYTES;
-    return byteCount == 0
-        ? new byte[0]
-        : Arrays.copyOf(
-            reader.readPages(block.getFirstPageIndex() + pageOffset, countPages(byteCount)),
-            byteCount);
+    int startOffset = pageOffset * PageReader.PAGE_BYTES;
+    if (startOffset == block.getByteCount()) {
+      return new byte[0];
+    }
+    loadBlock(block);
+    return Arrays.copyOfRange(cachedPages, startOffset, block.getByteCount());
   }
 
   /** Returns the transitions of {@code block} in ascending order, even if rows replace them. */
@@ -139,12 +140,18 @@ public final class HistoryBlocks {
     if (block.getByteCount() == 0) {
       return List.of();
     }
+    loadBlock(block);
+    return cachedFrames;
+  }
+
+  /** The only read of pages. The frames are the only check of a page of format version 4. */
+  private void loadBlock(HistoryBlock block) {
     if (!block.equals(cachedBlock)) {
       byte[] pages = reader.readPages(block.getFirstPageIndex(), countPages(block.getByteCount()));
       cachedFrames = HistoryFrame.splitFrames(key, block, pages);
+      cachedPages = pages;
       cachedBlock = block;
     }
-    return cachedFrames;
   }
 
   private @Nullable HistoryBlock findFirstBlock(byte[] startKey) {

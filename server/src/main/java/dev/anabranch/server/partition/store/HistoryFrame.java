@@ -3,6 +3,7 @@ package dev.anabranch.server.partition.store;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.anabranch.cluster.pages.CorruptPagesException;
+import dev.anabranch.cluster.pages.PageCandidates;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.HistoryBlock;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Transitions of one workflow that were compressed together, as a part of a block's bytes. The
@@ -66,17 +68,33 @@ public final class HistoryFrame {
 
   /** Returns the frames of {@code location}, whose used pages are {@code pages}, in order. */
   static List<HistoryFrame> splitFrames(WorkflowKey key, HistoryBlock location, byte[] pages) {
+    List<HistoryFrame> frames = findFrames(key, location, pages);
+    if (frames == null) {
+      throw new CorruptPagesException(
+          new PageCandidates(
+              location.getFirstPageIndex(), pages, other -> hasValidFrames(key, location, other)));
+    }
+    return frames;
+  }
+
+  /** Returns whether {@code pages} are the used pages of {@code location}. */
+  public static boolean hasValidFrames(WorkflowKey key, HistoryBlock location, byte[] pages) {
+    return findFrames(key, location, pages) != null;
+  }
+
+  /** Returns null if a frame is invalid. */
+  private static @Nullable List<HistoryFrame> findFrames(
+      WorkflowKey key, HistoryBlock location, byte[] pages) {
     int byteCount = location.getByteCount();
     List<HistoryFrame> frames = new ArrayList<>();
     ByteBuffer block = ByteBuffer.wrap(pages);
     byte[] keyBytes = WorkflowRows.getHeadKey(key);
     for (int offset = 0; offset < byteCount; ) {
-      int length = block.getInt(offset + LENGTH_OFFSET);
+      int length = byteCount - offset > HEADER_BYTES ? block.getInt(offset + LENGTH_OFFSET) : 0;
       if (length <= HEADER_BYTES
           || length > byteCount - offset
           || block.getInt(offset) != computeChecksum(keyBytes, pages, offset, length)) {
-        throw new CorruptPagesException(
-            location.getFirstPageIndex(), HistoryBlocks.countPages(byteCount));
+        return null;
       }
       frames.add(new HistoryFrame(pages, offset));
       offset += length;

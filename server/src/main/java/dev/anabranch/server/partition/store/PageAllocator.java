@@ -94,6 +94,10 @@ public final class PageAllocator {
     bitmapsByNamespace.remove(namespaceId);
   }
 
+  public boolean hasAbandonedPages() {
+    return !getBitmaps(ABANDONED).isEmpty();
+  }
+
   /** Zeroes and frees up to 2 MiB of abandoned pages. Returns false if there were none. */
   public boolean freeAbandonedPages(LeaderSession session) {
     Map.Entry<Integer, BitSet> bitmap = getBitmaps(ABANDONED).pollFirstEntry();
