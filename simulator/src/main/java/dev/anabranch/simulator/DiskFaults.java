@@ -72,6 +72,17 @@ final class DiskFaults {
             });
   }
 
+  /** Makes one disk of each site damage its page files until the faults end. */
+  void startPageFaults() {
+    SplittableRandom pageRandom = new SplittableRandom(~scheduler.getSeed());
+    for (SimulatedSite site : scenario.getSites()) {
+      if (site.getNodes().size() >= 3 && damagedSites.add(site.getName())) {
+        SimulatedNode node = WeightedChoice.drawUniformly(pageRandom, site.getNodes());
+        new PageFaults(node, scheduleAction, coverage, pageRandom.split()).scheduleNextFault();
+      }
+    }
+  }
+
   void tearWrite(SimulatedNode node, Duration duration) {
     VirtualDisk disk = node.getMachine().getDisk();
     disk.cutPowerDuringSync(random.nextInt(1, 6));

@@ -84,6 +84,10 @@ final class FaultSchedule {
             .setDrift(random.nextInt(-MAX_DRIFT_PARTS_PER_MILLION, MAX_DRIFT_PARTS_PER_MILLION));
       }
     }
+    // One disk of a site may lose data, and page faults must displace no other fault of a seed.
+    if (!kinds.hasItem(FaultKind.DAMAGE_DISK) && !kinds.hasItem(FaultKind.REVERT_SITE_DISKS)) {
+      diskFaults.startPageFaults();
+    }
     scheduleNextFault();
   }
 

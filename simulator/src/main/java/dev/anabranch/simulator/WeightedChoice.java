@@ -20,6 +20,10 @@ final class WeightedChoice<T> {
     return items.get(random.nextInt(items.size()));
   }
 
+  boolean hasItem(T item) {
+    return repeatedItems.contains(item);
+  }
+
   T drawItem() {
     return drawUniformly(random, repeatedItems);
   }
