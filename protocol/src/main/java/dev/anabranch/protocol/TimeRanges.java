@@ -80,10 +80,10 @@ public final class TimeRanges {
 
   private static boolean checkDuration(FieldDescriptor field, Duration value) throws IOException {
     long seconds = value.getSeconds();
-    if (clampNanos(value) != value.getNanos()) {
+    int nanos = value.getNanos();
+    if (clampNanos(value) != nanos) {
       throw new IOException(
-          "%s is not a valid duration: %d s and %d ns."
-              .formatted(field.getName(), seconds, value.getNanos()));
+          "%s is not a valid duration: %d s and %d ns.".formatted(field.getName(), seconds, nanos));
     }
     return seconds > MAX_DURATION_SECONDS || seconds < -MAX_DURATION_SECONDS;
   }
