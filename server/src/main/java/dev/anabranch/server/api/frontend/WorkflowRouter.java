@@ -229,17 +229,13 @@ public final class WorkflowRouter {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     ByteString requestBytes = context.serializeRequest(request);
     int byteCount = requestBytes.size();
+    int heldBytes = byteCount + context.getHeaders().getExcessByteCount();
     Runnable endCall;
     try {
       admission.checkDeadline(method, context.getReplyTime());
       endCall =
           admission.admitCall(
-              namespace,
-              key,
-              method,
-              byteCount + context.getHeaders().getExcessByteCount(),
-              expectedQueues,
-              context.isServerCall());
+              namespace, key, method, heldBytes, expectedQueues, context.isServerCall());
     } catch (ApiException refusal) {
       return admission.withholdRefusal(
           refusal, byteCount, context, runtime.getDataLoops().getFirst());
