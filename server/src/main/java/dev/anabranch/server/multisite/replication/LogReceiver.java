@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Stores the segments of one origin log that peer sites send, strictly in sequence. Each transition
@@ -31,13 +32,19 @@ final class LogReceiver {
   private static final int MAX_WAITING_SEGMENTS = 80;
 
   private final ReplicationSession session;
+  private final BooleanSupplier awaitsSnapshot;
   private final OriginLog log;
   private final TransitionSink sink;
   private final List<ReceivedSegment> waitingSegments = new ArrayList<>();
   private boolean isDeferred;
   private long prioritySequence;
 
-  LogReceiver(ReplicationSession session, OriginLog log, TransitionSink sink) {
+  LogReceiver(
+      ReplicationSession session,
+      OriginLog log,
+      TransitionSink sink,
+      BooleanSupplier awaitsSnapshot) {
+    this.awaitsSnapshot = awaitsSnapshot;
     this.session = session;
     this.log = log;
     this.sink = sink;
@@ -90,10 +97,10 @@ final class LogReceiver {
   }
 
   /**
-   * Must follow each {@link OriginLog#skipTo}, which can close the gap before a waiting segment.
-   * That segment then counts as queued, so no sender sends it again.
+   * Must follow a snapshot, which holds segments and can close the gap before one. Such a segment
+   * counts as queued, so no sender sends it again.
    */
-  void resumeAfterSkip() {
+  void resumeSegments() {
     if (!waitingSegments.isEmpty()) {
       session.leader().getLoop().execute(this::storeSegments);
     }
@@ -133,7 +140,7 @@ final class LogReceiver {
   }
 
   private void storeSegments() {
-    while (!isDeferred && !waitingSegments.isEmpty()) {
+    while (!isDeferred && !waitingSegments.isEmpty() && !awaitsSnapshot.getAsBoolean()) {
       ReceivedSegment received = waitingSegments.getFirst();
       long nextIndex = log.getStaged().getSequence() + 1 - received.getFirstSequence();
       if (nextIndex < 0) {

@@ -27,6 +27,7 @@ final class LogReceivers {
 
   void start(TransitionSink transitionSink) {
     sink = transitionSink;
+    logs.setResumeListener(this::resumeReceiver);
   }
 
   CompletableFuture<ShipResponse> receiveSegment(ShipRequest request) {
@@ -58,11 +59,10 @@ final class LogReceivers {
         .thenApply(response -> addAcceptedSequence(log, response).build());
   }
 
-  /** See {@link LogReceiver#resumeAfterSkip}. */
-  void resumeAfterSkip(OriginLog log) {
+  private void resumeReceiver(OriginLog log) {
     LogReceiver receiver = receiversByLog.get(log);
     if (receiver != null) {
-      receiver.resumeAfterSkip();
+      receiver.resumeSegments();
     }
   }
 
@@ -77,6 +77,7 @@ final class LogReceivers {
 
   private LogReceiver getReceiver(OriginLog log) {
     return receiversByLog.computeIfAbsent(
-        log, _ -> new LogReceiver(session, log, requireNonNull(sink)));
+        log,
+        _ -> new LogReceiver(session, log, requireNonNull(sink), () -> logs.awaitsSnapshot(log)));
   }
 }

@@ -13,6 +13,7 @@ import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,11 @@ final class OriginLogs {
   private final List<Consumer<OriginLog>> commitListeners = new ArrayList<>();
   private final List<Consumer<String>> changeListeners = new ArrayList<>();
   private final Set<String> applyingNamespaceIds = new HashSet<>();
+
+  /** The sender's positions in each snapshot that is being applied, from its first decoded page. */
+  private final Map<String, List<Watermark>> snapshotEndsByNamespace = new HashMap<>();
+
+  private Consumer<OriginLog> resumeListener = _ -> {};
 
   OriginLogs(ReplicationSession session, List<StoredLog> storedLogs) {
     this.session = session;
@@ -180,7 +186,32 @@ final class OriginLogs {
       applyingNamespaceIds.add(namespaceId);
     } else {
       applyingNamespaceIds.remove(namespaceId);
+      snapshotEndsByNamespace.remove(namespaceId);
+      listLogs(namespaceId).forEach(resumeListener);
     }
+  }
+
+  void setSnapshotEnds(String namespaceId, List<Watermark> ends) {
+    if (snapshotEndsByNamespace.put(namespaceId, ends) == null) {
+      listLogs(namespaceId).forEach(resumeListener);
+    }
+  }
+
+  /**
+   * Returns whether a snapshot that is being applied can include the next entry of {@code log}.
+   * That entry must not be stored: it could revive a workflow that an earlier page has removed.
+   */
+  boolean awaitsSnapshot(OriginLog log) {
+    List<Watermark> ends = snapshotEndsByNamespace.get(log.getNamespaceId());
+    return isApplyingSnapshot(log.getNamespaceId())
+        && (ends == null
+            || log.getStaged().getSequence()
+                < Watermarks.getOrStart(ends, log.getVersion()).getSequence());
+  }
+
+  /** {@code listener} gets each log for which {@link #awaitsSnapshot} can have become false. */
+  void setResumeListener(Consumer<OriginLog> listener) {
+    resumeListener = listener;
   }
 
   /** Returns whether a log of the namespace was trimmed although {@code site} still needed it. */

@@ -154,8 +154,7 @@ public final class PartitionReplication implements PeerBranches {
   public void start(TransitionSink transitionSink) {
     sink = transitionSink;
     long sessionId = session.context().runtime().getRandom().nextLong() | 1;
-    SnapshotApplier applier =
-        new SnapshotApplier(session, logs, transitionSink, receivers::resumeAfterSkip);
+    SnapshotApplier applier = new SnapshotApplier(session, logs, transitionSink);
     stagedSnapshots = new StagedSnapshots(session, logs, applier, storedSnapshots);
     snapshotTransferReceiver =
         new SnapshotTransferReceiver(session, logs, applier, stagedSnapshots, sessionId);

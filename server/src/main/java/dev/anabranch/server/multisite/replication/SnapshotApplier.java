@@ -10,14 +10,9 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.history.SerializedTransition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** Stores the transitions of snapshot pages in the history trees. */
-record SnapshotApplier(
-    ReplicationSession session,
-    OriginLogs logs,
-    TransitionSink sink,
-    Consumer<OriginLog> skipListener) {
+record SnapshotApplier(ReplicationSession session, OriginLogs logs, TransitionSink sink) {
   /** Returns the sender's position in each log at the end of the snapshot of {@code page}. */
   static List<Watermark> listEnds(SnapshotTransferPage page) {
     return SnapshotPlan.listEnds(
@@ -35,6 +30,7 @@ record SnapshotApplier(
    * {@code ABORTED} if a parent transition is missing, and stays incomplete if the session closes.
    */
   void applyPage(String namespaceId, SnapshotTransferPage page, CompletableFuture<Void> result) {
+    logs.setSnapshotEnds(namespaceId, listEnds(page));
     sink.prefetchWorkflows(namespaceId, page.getTransitionsList());
     session.continueWith(
         page.hasListing()
@@ -77,9 +73,7 @@ record SnapshotApplier(
     }
     for (LogDescriptor snapshotLog : page.getLogsList()) {
       long version = snapshotLog.getTrimmedThrough().getFailoverVersion();
-      OriginLog log = logs.getOrCreateLog(namespaceId, version);
-      log.skipTo(snapshotLog);
-      skipListener.accept(log);
+      logs.getOrCreateLog(namespaceId, version).skipTo(snapshotLog);
     }
     stored.complete(null);
   }

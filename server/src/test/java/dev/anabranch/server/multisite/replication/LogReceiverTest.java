@@ -38,7 +38,7 @@ class LogReceiverTest {
           createWatermark(1),
           _ -> {},
           _ -> {});
-  private final LogReceiver receiver = new LogReceiver(session, log, createSink());
+  private final LogReceiver receiver = new LogReceiver(session, log, createSink(), () -> false);
 
   @Test
   void segmentStaysQueuedUntilTheSinkStoresIt() {
@@ -82,7 +82,7 @@ class LogReceiverTest {
     loop.runTasks();
 
     log.skipTo(LogDescriptor.newBuilder().setTrimmedThrough(createWatermark(2)).build());
-    receiver.resumeAfterSkip();
+    receiver.resumeSegments();
     loop.fireTimers();
 
     assertThat(response.resultNow().getQueued()).isFalse();
