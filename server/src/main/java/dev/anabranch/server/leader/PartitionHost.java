@@ -15,6 +15,7 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.context.DiskCacheDirectory;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.context.PartitionOptions;
+import dev.anabranch.server.partition.context.WitnessedClock;
 import dev.anabranch.server.partition.retention.PartitionRetention;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +39,13 @@ public final class PartitionHost implements AutoCloseable {
     directory = node.directory();
     cacheDirectory = new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime());
     PartitionContext context =
-        new PartitionContext(node.runtime(), node.directory(), options, cacheDirectory, archives);
+        new PartitionContext(
+            node.runtime(),
+            node.directory(),
+            options,
+            cacheDirectory,
+            archives,
+            new WitnessedClock(node.runtime(), node.topology(), node.transport()));
     List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;
     endpoint =
         node.router()

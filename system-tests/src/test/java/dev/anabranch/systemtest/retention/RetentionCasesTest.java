@@ -332,12 +332,13 @@ class RetentionCasesTest extends RetentionFixture {
     central.getClient().failOverByForce();
     sendSignal(central, "rival");
     finishScenario();
-    VirtualClock clock = east.getNodes().getFirst().getMachine().getClock();
+    List<VirtualClock> clocks =
+        scenario.getNodes().stream().map(node -> node.getMachine().getClock()).toList();
 
-    clock.shiftWallClock(Duration.ofDays(29));
+    clocks.forEach(clock -> clock.shiftWallClock(Duration.ofDays(29)));
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(listRollbacks(east)).hasSize(1);
-    clock.shiftWallClock(Duration.ofDays(2));
+    clocks.forEach(clock -> clock.shiftWallClock(Duration.ofDays(2)));
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(listRollbacks(east)).isEmpty();
   }

@@ -323,6 +323,11 @@ class TombstoneCasesTest extends ThreeSiteFixture {
   }
 
   private void reclaimTombstoneOnlyAt(SimulatedSite site) {
+    site.killNodes();
+    ScenarioOptions options = OPTIONS.withConfigValue("reconciliation.tombstone-retention", "15s");
+    site.getNodes().forEach(node -> node.setConfig(options.createConfig(node.getNodeId())));
+    site.startNodes();
+    east.getClient().awaitActive();
     String runId = startReplicated(AWAIT_RELEASE);
     sendSignal(east, "old");
     deleteRun(east, runId);
@@ -330,5 +335,8 @@ class TombstoneCasesTest extends ThreeSiteFixture {
     VirtualClock clock = site.getNodes().getFirst().getMachine().getClock();
     clock.shiftWallClock(TOMBSTONE_RETENTION.multipliedBy(2));
     scenario.waitUntil("the reclamation", () -> countRows(site, PartitionTable.WORKFLOW_HEAD) == 0);
+    assertThat(scenario.getSites())
+        .filteredOn(each -> countRows(each, PartitionTable.WORKFLOW_HEAD) == 0)
+        .containsExactly(site);
   }
 }

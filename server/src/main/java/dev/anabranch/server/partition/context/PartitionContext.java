@@ -29,6 +29,7 @@ public final class PartitionContext {
   private final PartitionOptions options;
   private final DiskCacheDirectory diskCacheDirectory;
   private final Archives archives;
+  private final WitnessedClock witnessedClock;
   private final PartitionMetrics metrics;
   private final StepMetrics stepMetrics;
   private final RollbackCounters rollbackCounters;
@@ -55,7 +56,9 @@ public final class PartitionContext {
       NamespaceDirectory directory,
       PartitionOptions options,
       DiskCacheDirectory diskCacheDirectory,
-      Archives archives) {
+      Archives archives,
+      WitnessedClock witnessedClock) {
+    this.witnessedClock = witnessedClock;
     this.archives = archives;
     this.runtime = runtime;
     this.directory = directory;
@@ -94,6 +97,11 @@ public final class PartitionContext {
 
   public PartitionMetrics getMetrics() {
     return metrics;
+  }
+
+  /** Returns the time to compare with before an irreversible deletion. */
+  public long getWitnessedTimeMillis() {
+    return witnessedClock.getTimeMillis();
   }
 
   public long getWallClockMillis() {

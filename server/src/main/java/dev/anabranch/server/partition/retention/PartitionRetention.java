@@ -108,7 +108,7 @@ public final class PartitionRetention {
    */
   private List<NamespaceRecord> takeDueNamespaces() {
     NamespaceDirectory directory = store.getContext().getDirectory();
-    long nowMillis = store.getContext().getWallClockMillis();
+    long nowMillis = store.getContext().getWitnessedTimeMillis();
     if (directory.getRevision() != sweptRevision || nowMillis >= nextFullSweepMillis) {
       sweptRevision = directory.getRevision();
       nextFullSweepMillis = nowMillis + FULL_SWEEP_INTERVAL_MILLIS;

@@ -38,7 +38,7 @@ final class RollbackExpiry {
   }
 
   void sweepNamespace(NamespaceRecord namespace) {
-    long nowMillis = store.getContext().getWallClockMillis();
+    long nowMillis = store.getContext().getWitnessedTimeMillis();
     if (nowMillis < nextSweepMillisByNamespace.getOrDefault(namespace.getId(), 0L)) {
       return;
     }

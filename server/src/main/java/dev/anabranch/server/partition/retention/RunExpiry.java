@@ -84,9 +84,9 @@ final class RunExpiry implements RowSweep.RowHandler {
         namespace == null
             ? 0
             : RetentionPeriods.getEffectiveMillis(
-                namespace.getSettings(), store.getContext().getWallClockMillis());
+                namespace.getSettings(), store.getContext().getWitnessedTimeMillis());
     return retentionMillis > 0
-        && fields.readLong() + retentionMillis <= store.getContext().getWallClockMillis()
+        && fields.readLong() + retentionMillis <= store.getContext().getWitnessedTimeMillis()
         && store.getWriteLease().isWritable(namespaceId);
   }
 

@@ -239,7 +239,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
   }
 
   private boolean hasExpired(long timeMillis) {
-    return timeMillis + retentionMillis <= store.getContext().getWallClockMillis();
+    return timeMillis + retentionMillis <= store.getContext().getWitnessedTimeMillis();
   }
 
   private static byte[] getRowKey(WorkflowKey key, long timeMillis) {
