@@ -11,7 +11,7 @@
   | A termination or deletion by workflow ID | The client asks for the end of whichever run exists |
   | A change of a schedule or batch | Their starts are confirmed, so no tail has an acknowledged one |
   | The termination of an orphan, and a message that is enqueued again | They repair a declared loss, and the lost sites may never return |
-  | The claim that confirms a close with unsent messages, if that close arrived after its fence | See below |
+  | The claim that confirms a close which arrived after its fence, if it has unsent messages or [its schedule waits](schedule-waits-for-a-dead-site.md) | See below |
 
   Callers whose answer needs no write now omit it: a cancellation that names a run which closed before the failover, a duplicate cancellation, a sticky reset of a closed run, and a child's result for a parent whose close is confirmed.
   Retention passes the row, and returns to it when a lag window closes.

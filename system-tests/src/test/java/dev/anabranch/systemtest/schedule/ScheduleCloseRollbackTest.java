@@ -14,6 +14,7 @@ import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
 import io.temporal.api.schedule.v1.Schedule;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,6 +59,30 @@ final class ScheduleCloseRollbackTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(listOpenRuns()).containsExactly(workflowId);
+  }
+
+  @Test
+  void closeThatArrivesAfterASecondFailoverDoesNotWaitForTheDeadSite() {
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    setScript(scenario, schedule, AWAIT_RELEASE);
+    createSchedule(scenario, schedule);
+    SimulatedWorker worker = east.startWorker();
+    east.getClient()
+        .pollUntil("the first run", east.getClient()::listRuns, runs -> !runs.isEmpty());
+    String workflowId = east.getClient().listRuns().getFirst().getExecution().getWorkflowId();
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario.awaitReplication();
+    NetworkFault hold = east.holdReplication();
+    east.getClient().signalWorkflow(workflowId, "release");
+    east.getClient().awaitResult(workflowId);
+    worker.kill();
+    central.getClient().failOverByForce();
+    central.killNodes();
+    west.getClient().failOverByForce();
+
+    hold.heal();
+
+    west.getClient().pollUntil("the next run", west.getClient()::listRuns, runs -> runs.size() > 1);
   }
 
   private List<String> listOpenRuns() {

@@ -2,6 +2,7 @@ package dev.anabranch.server.api.job;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.PeerMethod;
@@ -12,6 +13,7 @@ import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.server.api.frontend.WorkflowApi;
 import dev.anabranch.server.api.frontend.WorkflowRouter;
+import dev.anabranch.server.leader.request.RequestPolicy;
 import dev.anabranch.server.leader.workflow.CallKind;
 import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.partition.Confirmations;
@@ -30,8 +32,8 @@ import java.util.function.Function;
  * over has the effect, or the intent to repeat, and a losing branch has done nothing.
  */
 public final class JobIntents {
-  /** A control operation without an effect. */
-  private static final WorkflowMethod<Empty, Empty> CONFIRM_WORKFLOW =
+  /** A control operation without an effect. The request permits the rollback of a start. */
+  private static final WorkflowMethod<BoolValue, Empty> CONFIRM_WORKFLOW =
       new WorkflowMethod<>(
           new PeerMethod<>(
               "workflow.ConfirmWorkflow",
@@ -40,8 +42,10 @@ public final class JobIntents {
               WorkflowReply.parser()),
           CallKind.CLIENT_WRITE,
           Duration.ZERO,
+          BoolValue.parser(),
           Empty.parser(),
-          Empty.parser());
+          isPermitted ->
+              isPermitted.getValue() ? RequestPolicy.JOB_CHANGE : RequestPolicy.CONTROL_OPERATION);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -55,15 +59,25 @@ public final class JobIntents {
 
     workflowApi
         .getEndpoint()
-        .register(CONFIRM_WORKFLOW, (call, request) -> completedFuture(request));
+        .register(CONFIRM_WORKFLOW, (_, _) -> completedFuture(Empty.getDefaultInstance()));
   }
 
   /** Confirms the winning branch of {@code workflowId}, which can differ from the one last read. */
   public CompletableFuture<Empty> confirmWorkflow(String namespace, String workflowId) {
+    return confirmWorkflow(namespace, workflowId, /* permitsRollbackOfStart= */ false);
+  }
+
+  /**
+   * Like {@link #confirmWorkflow(String, String)}.
+   *
+   * @param permitsRollbackOfStart whether an unknown workflow is confirmed too
+   */
+  public CompletableFuture<Empty> confirmWorkflow(
+      String namespace, String workflowId, boolean permitsRollbackOfStart) {
     return router.callWorkflow(
         CONFIRM_WORKFLOW,
         router.resolveWorkflow(namespace, workflowId),
-        Empty.getDefaultInstance(),
+        BoolValue.of(permitsRollbackOfStart),
         calls.createContext());
   }
 

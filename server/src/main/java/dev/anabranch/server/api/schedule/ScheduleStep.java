@@ -68,13 +68,25 @@ record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) impl
         .readWorkflow(key)
         .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()))
         .thenCompose(
-            schedule -> findConfirmedClose(new ScheduledWorkflows(calls, namespace, schedule)))
+            schedule ->
+                findConfirmedClose(
+                    new ScheduledWorkflows(calls, namespace, schedule),
+                    isAwaitingDeadSite(partition, key.namespaceId())))
         .thenApplyAsync(Function.identity(), partition.getSession().getLoop());
+  }
+
+  /**
+   * Returns whether only a site that is down delays the close of an unknown workflow. The schedule
+   * would start nothing until that site returns, so it lets any tail of the workflow lose.
+   */
+  private boolean isAwaitingDeadSite(Partition partition, String namespaceId) {
+    return calls.getNamespace(namespaceId).hasDetachment()
+        && partition.getConfirmations().canConfirmWrites(namespaceId);
   }
 
   /** The confirmation covers the branch that wins by then, so the close is read again after it. */
   private CompletableFuture<Optional<ClosedWorkflow>> findConfirmedClose(
-      ScheduledWorkflows workflows) {
+      ScheduledWorkflows workflows, boolean permitsRollbackOfStart) {
     return workflows
         .findClosedWorkflow()
         .thenCompose(
@@ -83,7 +95,9 @@ record ScheduleStep(ServerCalls calls, JobIntents intents, NodeClock clock) impl
                     ? completedFuture(closed)
                     : intents
                         .confirmWorkflow(
-                            workflows.namespace(), closed.get().execution().getWorkflowId())
+                            workflows.namespace(),
+                            closed.get().execution().getWorkflowId(),
+                            permitsRollbackOfStart)
                         .thenCompose(_ -> workflows.findClosedWorkflow())
                         .thenApply(current -> current.filter(closed.get()::equals)));
   }
