@@ -16,3 +16,4 @@
 - **Remains.** A connection that fails, or whose client is silent for 70 s, loses the task in transit until its timeout.
 - **Real workers.** Go, Java, Python and TypeScript workers each got a task of 1.5 MB on a link of 1.6 Mbit/s, and the node a SIGTERM 1 s later. Release 0.4.0 lost all four tasks. With
   the fix all four ran, and the node exited after 6.8 s.
+  At the maximum age, with 600 KB on 20 Mbit/s, 0.4.0 lost Go's task, and the fix none. The Java SDK renews its connection before that age. One run each; an eviction was not run.

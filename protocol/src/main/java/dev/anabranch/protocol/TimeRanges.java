@@ -35,6 +35,26 @@ public final class TimeRanges {
     return mapTimes(message, time -> clampTime(time, MAX_VALID_DURATION_SECONDS));
   }
 
+  /** Like {@link #clampStoredValues}. It parses {@code bytes} only if a value is suspect. */
+  public static ByteString clampStoredBytes(Message prototype, ByteString bytes) {
+    try {
+      return hasSuspectValue(prototype.getDescriptorForType(), bytes)
+          ? clampStoredValues(prototype.getParserForType().parseFrom(bytes)).toByteString()
+          : bytes;
+    } catch (InvalidProtocolBufferException _) {
+      // The client's parser reports the defect.
+      return bytes;
+    }
+  }
+
+  private static boolean hasSuspectValue(Descriptor type, ByteString bytes) {
+    try {
+      return checkRequest(type, bytes);
+    } catch (InvalidProtocolBufferException _) {
+      return true;
+    }
+  }
+
   /** Truncates each duration to {@link #MAX_DURATION_SECONDS}. */
   static Message truncateDurations(Message request) {
     return mapTimes(request, time -> clampTime(time, MAX_DURATION_SECONDS));
@@ -89,10 +109,15 @@ public final class TimeRanges {
   }
 
   private static void checkTimestamp(FieldDescriptor field, Timestamp value) throws IOException {
-    if (!value.equals(clampTime(value, MAX_DURATION_SECONDS))) {
+    long seconds = value.getSeconds();
+    int nanos = value.getNanos();
+    if (seconds < MIN_TIMESTAMP_SECONDS
+        || seconds > MAX_TIMESTAMP_SECONDS
+        || nanos < 0
+        || nanos > MAX_NANOS) {
       throw new IOException(
           "%s is not a valid timestamp of the years 1 to 9999: %d s and %d ns."
-              .formatted(field.getName(), value.getSeconds(), value.getNanos()));
+              .formatted(field.getName(), seconds, nanos));
     }
   }
 

@@ -14,6 +14,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +48,11 @@ final class ServiceCatalog extends Server {
     for (MethodDescriptor<?, ?> untypedMethod : service.getMethods()) {
       var method = (MethodDescriptor<Message, Message>) untypedMethod;
       var parser = WorkflowMethod.getParser(method.getRequestMarshaller());
-      var target = new UnaryCall.Target(dispatcher, method, parser);
+      Message storedResponse =
+          method.getFullMethodName().matches("temporal\\..*/(Get|Describe|List).*")
+              ? method.parseResponse(InputStream.nullInputStream())
+              : null;
+      var target = new UnaryCall.Target(dispatcher, method, parser, storedResponse);
       factories.put("/" + method.getFullMethodName(), each -> new UnaryCall(each, target));
       definition.addMethod(
           method,

@@ -10,6 +10,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.TimeRanges;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.api.http2.RequestHeaders;
@@ -38,11 +39,17 @@ final class UnaryCall extends GrpcStream {
   private volatile @Nullable CompletableFuture<ByteString> outcome;
   private MemoryBudget.@Nullable Reservation responseReservation;
 
-  /** What the calls of one method share. */
+  /**
+   * What the calls of one method share.
+   *
+   * @param storedResponse the empty response of a read, whose times an earlier release can have
+   *     stored unchecked; otherwise null
+   */
   record Target(
       ApiDispatcher dispatcher,
       MethodDescriptor<Message, Message> method,
-      Parser<Message> parser) {}
+      Parser<Message> parser,
+      @Nullable Message storedResponse) {}
 
   UnaryCall(GrpcConnection connection, Target target) {
     super(connection);
@@ -175,7 +182,8 @@ final class UnaryCall extends GrpcStream {
     if (getContext().hasDiscardHandler()) {
       connection.recordTask();
     }
-    appendMessage(response);
+    Message prototype = target.storedResponse();
+    appendMessage(prototype == null ? response : TimeRanges.clampStoredBytes(prototype, response));
     sendSuccess();
   }
 
