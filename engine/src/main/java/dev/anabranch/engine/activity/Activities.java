@@ -18,7 +18,9 @@ import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.enums.v1.RetryState;
 import io.temporal.api.enums.v1.TimeoutType;
+import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.history.v1.ActivityTaskCanceledEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskStartedEventAttributes;
@@ -134,6 +136,18 @@ public final class Activities {
                     .setSalvaged(true)
                     .setResultOriginId(CompletedInputs.getResultOriginId(lostStep))));
     WorkflowTaskScheduler.notifyWorkflow(decision);
+  }
+
+  /**
+   * Takes the failure of {@code lostStep} as that of the running attempt. Returns whether the
+   * activity's current options have given it another attempt.
+   */
+  public static boolean tryRetryLostFailure(
+      Decision decision, PendingActivity activity, CompletedStep lostStep) {
+    Failure failure =
+        lostStep.getFailureEvent().getActivityTaskFailedEventAttributes().getFailure();
+    return ActivityRetries.retryAttempt(decision, activity, failure)
+        == RetryState.RETRY_STATE_IN_PROGRESS;
   }
 
   private static StepReceipt.Builder createReceipt(PendingActivity activity) {

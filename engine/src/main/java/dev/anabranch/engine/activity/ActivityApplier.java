@@ -136,11 +136,18 @@ public final class ActivityApplier {
   }
 
   public static void applyModified(
-      RunState.Builder run, ActivityModified modified, long timeMillis) {
+      RunState.Builder run, ActivityModified modified, TransitionId transitionId, long timeMillis) {
     modifyActivity(
         run,
         modified.getScheduledEventId(),
         activity -> {
+          // The server itself only postpones an attempt.
+          if (modified.hasPause()
+              || modified.getUnpause()
+              || modified.getResetAttempts()
+              || modified.hasOptions()) {
+            activity.setLastChangeId(transitionId);
+          }
           if (modified.hasPause()) {
             activity.setPause(modified.getPause());
           } else if (modified.getUnpause()) {

@@ -114,7 +114,13 @@ public final class SalvageHandler {
         || StandaloneActivityHandler.isStandalone(decision.getRun())
         || hasOwnAttempt(match.activity(), match.step(), tree)
         || !tryKeepPending(decision, match.activity())) {
-      completeActivity(decision, match.activity(), match.step());
+      boolean isRetried =
+          match.step().hasFailureEvent()
+              && hasOwnChange(match.activity(), match.step(), tree)
+              && Activities.tryRetryLostFailure(decision, match.activity(), match.step());
+      if (!isRetried) {
+        completeActivity(decision, match.activity(), match.step());
+      }
     }
   }
 
@@ -194,8 +200,27 @@ public final class SalvageHandler {
     if (step == null || !step.getRunId().equals(run.getRunId())) {
       return null;
     }
+    return !step.hasFailureEvent() || canUseFailure(activity, step, steps.tree()) ? step : null;
+  }
+
+  private static boolean canUseFailure(
+      PendingActivity activity, CompletedStep step, HistoryTree tree) {
     // An attempt that the winner has started decides itself: no lost compensation has undone it.
-    return step.hasFailureEvent() && hasOwnAttempt(activity, step, steps.tree()) ? null : step;
+    if (hasOwnAttempt(activity, step, tree)) {
+      return false;
+    }
+    // The losing branch gave up under other options. Its failure still ends a shared attempt.
+    return !hasOwnChange(activity, step, tree)
+        || (Activities.isRunning(activity)
+            && step.getFailureEvent().hasActivityTaskFailedEventAttributes());
+  }
+
+  /**
+   * Returns whether an operator has changed the activity, and the branch of {@code step} lacks it.
+   */
+  private static boolean hasOwnChange(
+      PendingActivity activity, CompletedStep step, HistoryTree tree) {
+    return !getLosingBranch(step, tree).contains(activity.getLastChangeId());
   }
 
   /**

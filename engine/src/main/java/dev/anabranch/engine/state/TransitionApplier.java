@@ -164,7 +164,8 @@ public final class TransitionApplier {
           ActivityApplier.applyHeartbeat(
               getRunBuilder(), record.getActivityHeartbeatRecorded(), timeMillis);
       case ACTIVITY_MODIFIED ->
-          ActivityApplier.applyModified(getRunBuilder(), record.getActivityModified(), timeMillis);
+          ActivityApplier.applyModified(
+              getRunBuilder(), record.getActivityModified(), id, timeMillis);
       case UPDATE_ADMITTED ->
           UpdateApplier.applyAdmitted(
               getRunBuilder(), record.getUpdateAdmitted(), state.getTipId().getFailoverVersion());

@@ -10,7 +10,6 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.server.partition.entry.InputLookup;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
@@ -159,15 +158,6 @@ public final class WorkflowTransaction {
     if (entry.hasSalvageableSteps()) {
       SalvageHandler.salvageSteps(decision, entry.getLostSteps());
     }
-  }
-
-  /** Returns whether a lost outcome of the step is stored, and the open run can still use it. */
-  public boolean canSalvageStep(long stepKey) {
-    CompletedStep step = entry.getSalvageableStepsByKey().get(stepKey);
-    return step != null
-        && decision.hasOpenRun()
-        && (step.getReceipt().hasInputKey()
-            || step.getRunId().equals(decision.getRun().getRunId()));
   }
 
   /**

@@ -155,6 +155,7 @@ public final class InvariantMonitor implements WorkerListener {
     quorumInvariants.addAll(
         List.of(
             new FinalRefusalInvariant(writes),
+            new RefusedResultInvariant(ledger),
             new StoppedWorkflowInvariant(ledger, writes),
             new DispatchBarrierInvariant(ledger, writes),
             new StrandedStartInvariant(ledger, writes),

@@ -143,13 +143,6 @@ public final class WorkflowRequest {
     stopInputId = inputId;
   }
 
-  /** Returns the tip on which a decision failed, if a stranded tail could still follow it then. */
-  public @Nullable TransitionId findUnreconciledTipId() {
-    return observation != null && observation.isReconciling() && !observation.isClaimed()
-        ? observation.tipId()
-        : null;
-  }
-
   /** Returns the transition whose confirmation confirms the start of the current run. */
   private TransitionId admitOperation(WorkflowTransaction update) {
     Decision decision = update.getDecision();

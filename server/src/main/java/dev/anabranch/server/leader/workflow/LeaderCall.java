@@ -211,11 +211,6 @@ public final class LeaderCall {
     request.setStopInputId(inputId);
   }
 
-  /** See {@link WorkflowRequest#findUnreconciledTipId}. */
-  @Nullable TransitionId findUnreconciledTipId() {
-    return request.findUnreconciledTipId();
-  }
-
   CompletableFuture<WorkflowReply> handleFailure(Throwable failure) {
     return writeAttempt == null
         ? CompletableFuture.failedFuture(failure)
