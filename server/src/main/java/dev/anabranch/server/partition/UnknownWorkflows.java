@@ -9,6 +9,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
@@ -48,13 +49,17 @@ public final class UnknownWorkflows {
 
   /**
    * A new run is a rival of the stranded start. A workflow without an open run enqueues a message
-   * only to repair the loss of confirmed history, which must not wait for the lost sites.
+   * to repair the loss of confirmed history, which must not wait for the lost sites. Only the
+   * message to a lost child also follows an ordinary rollback.
    */
   static boolean canRollBackStart(Decision decision, LagWindows lagWindows) {
-    return decision.hasRecords()
-        && isUnknown(decision, decision.getParentState(), lagWindows)
-        && decision.toTransition().getRecordsList().stream()
-            .noneMatch(record -> record.hasRunStarted() || record.hasMessageEnqueued());
+    if (!decision.hasRecords() || !isUnknown(decision, decision.getParentState(), lagWindows)) {
+      return false;
+    }
+    List<TransitionRecord> records = decision.toTransition().getRecordsList();
+    return records.stream().noneMatch(TransitionRecord::hasRunStarted)
+        && (records.stream().noneMatch(TransitionRecord::hasMessageEnqueued)
+            || records.stream().anyMatch(TransitionRecord::hasChildOrphaned));
   }
 
   public static ApiException createError(WorkflowKey key, LagWindows lagWindows) {

@@ -115,6 +115,24 @@ class UnknownWorkflowTest extends PaymentFixture {
   }
 
   @Test
+  void lostChildStartOfAnEarlierTailSparesTheStrandedStart() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault firstHold = east.holdReplication();
+    completeWorkflowTask(east, createChildStart("child", "x"));
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    central.holdReplication();
+    String strandedRunId = central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    west.getClient().failOverByForce();
+
+    firstHold.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+    finishScenario();
+
+    assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
+  }
+
+  @Test
   void retryOfACancellationSparesTheStrandedStart() {
     startReplicated(AWAIT_RELEASE);
     var cancel = requests.createCancel(WORKFLOW_ID);

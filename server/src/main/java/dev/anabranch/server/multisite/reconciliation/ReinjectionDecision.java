@@ -69,6 +69,11 @@ final class ReinjectionDecision {
       if (precedesClose && overflowsBuffer(decision.getRun(), input)) {
         return Outcome.BUFFER_FULL;
       }
+      if (input.getEvent().hasStartChildWorkflowExecutionInitiatedEventAttributes()
+          && input.getReceipt().getOriginId().getFailoverVersion() < lossVersion) {
+        // The child can be running, and the lost sites may never return.
+        update.permitRollbackOfStart();
+      }
       InputDisposition disposition =
           ReinjectionHandler.reinjectInput(
               decision, input, update::findInput, closedRun, lossVersion);
