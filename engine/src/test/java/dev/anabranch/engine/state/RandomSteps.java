@@ -21,6 +21,8 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityControlHandler;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.run.PauseHandler;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
@@ -30,9 +32,11 @@ import dev.anabranch.protocol.state.TaskToken;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.RetryPolicy;
 import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ResetActivityRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -83,8 +87,20 @@ final class RandomSteps {
       case 4 -> branch.requestCancel();
       case 5 -> branch.terminate();
       case 6, 7, 8, 9 -> branch.admitUpdate(pickId());
+      case 10 -> togglePause();
       default -> branch.signal("signal-" + random.nextInt(50));
     }
+  }
+
+  private void togglePause() {
+    branch.execute(
+        decision -> {
+          if (decision.getRun().hasPause()) {
+            PauseHandler.unpauseRun(decision, UnpauseWorkflowExecutionRequest.getDefaultInstance());
+          } else {
+            PauseHandler.pauseRun(decision, PauseWorkflowExecutionRequest.getDefaultInstance());
+          }
+        });
   }
 
   private void customizeStart(StartWorkflowExecutionRequest.Builder request) {
@@ -104,7 +120,7 @@ final class RandomSteps {
       return;
     }
     if (!Runs.hasStartedTask(branch.getRun())) {
-      branch.startTask();
+      branch.execute(decision -> WorkflowTaskHandler.startTask(decision, "worker", "", true));
     } else if (random.nextInt(8) == 0) {
       branch.failTask();
     } else {
