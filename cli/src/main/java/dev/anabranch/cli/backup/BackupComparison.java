@@ -36,7 +36,8 @@ public record BackupComparison(String directorySource, List<Row> rows) {
       long epochNumber,
       long failoverVersion,
       long entryCount,
-      boolean newest) {}
+      boolean newest,
+      boolean required) {}
 
   static BackupComparison compareBackups(List<Path> directories) throws IOException {
     List<BackupManifest> manifests = new ArrayList<>();
@@ -68,8 +69,10 @@ public record BackupComparison(String directorySource, List<Row> rows) {
     List<Row> rows = new ArrayList<>();
     for (NamespaceRecord namespace :
         DirectorySnapshot.EMPTY.applyDelta(directorySource.contents()).listLiveNamespaces()) {
-      int newestIndex =
-          NamespaceEpochs.selectBackup(namespace, backups).map(backups::indexOf).orElse(-1);
+      List<Integer> requiredIndexes =
+          NamespaceEpochs.listRequiredBackups(namespace, backups).stream()
+              .map(backups::indexOf)
+              .toList();
       for (int index = 0; index < backups.size(); index++) {
         BackupPosition position = backups.get(index).getPosition(namespace);
         rows.add(
@@ -81,11 +84,19 @@ public record BackupComparison(String directorySource, List<Row> rows) {
                 position.getEpochNumber(),
                 position.getFailoverVersion(),
                 position.getEntryCount(),
-                index == newestIndex));
+                requiredIndexes.indexOf(index) == 0,
+                requiredIndexes.contains(index)));
       }
     }
     rows.sort(Comparator.comparing(Row::namespace));
     return new BackupComparison(directories.get(backups.indexOf(directorySource)).toString(), rows);
+  }
+
+  private static String formatChoice(Row row) {
+    if (row.newest()) {
+      return "yes";
+    }
+    return row.required() ? "no, but required" : "";
   }
 
   void printText(PrintWriter writer) {
@@ -101,7 +112,7 @@ public record BackupComparison(String directorySource, List<Row> rows) {
           row.epochNumber(),
           row.failoverVersion(),
           row.entryCount(),
-          row.newest() ? "yes" : "");
+          formatChoice(row));
     }
     table.print(writer);
     writer.printf("The newest list of namespaces and their settings is in %s.%n", directorySource);

@@ -55,6 +55,24 @@ public final class NamespaceEpochs {
                 .thenComparing(SiteBackup::site));
   }
 
+  /**
+   * Returns the backups with which {@link #selectBackup} makes the same choice as with all {@code
+   * backups}. The first is that choice.
+   */
+  public static List<SiteBackup> listRequiredBackups(
+      NamespaceRecord namespace, List<SiteBackup> backups) {
+    Optional<SiteBackup> newest = selectBackup(namespace, backups);
+    if (newest.isEmpty() || namespace.getSitesList().contains(newest.get().site())) {
+      return newest.stream().toList();
+    }
+    SiteBackup currentSiteBackup =
+        backups.stream()
+            .filter(backup -> namespace.getSitesList().contains(backup.site()))
+            .max(Comparator.comparing(backup -> backup.getPosition(namespace), POSITION_ORDER))
+            .orElseThrow();
+    return List.of(newest.get(), currentSiteBackup);
+  }
+
   /** Returns an epoch without sources whose number exceeds {@code previousNumber}. */
   public static NamespaceEpoch.Builder createEpoch(long previousNumber, long nowMillis) {
     return NamespaceEpoch.newBuilder().setNumber(Math.max(previousNumber + 1, nowMillis));

@@ -138,12 +138,14 @@ class BackupScenarioTest {
     getBackup().downloadFiles(survivor.getClient(), manifest);
 
     assertThat(manifest.getUsesDirectoryCopy()).isTrue();
-    survivor.killNodes();
+    scenario.loseAllSites();
     scenario.runFor(Duration.ofSeconds(1));
     for (SimulatedSite site : scenario.getSites()) {
-      if (site.equals(east) || site.equals(survivor)) {
+      if (site.equals(survivor)) {
         getBackup().restoreSite(site, options, true);
       } else {
+        assertThatThrownBy(() -> getBackup().restoreSite(site, options, true))
+            .hasMessageContaining("the backup has site " + siteName);
         site.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
         site.startNodes();
       }

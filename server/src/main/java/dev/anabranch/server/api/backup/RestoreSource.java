@@ -56,15 +56,7 @@ public final class RestoreSource implements InitialState {
       BackupFiles files, NodeConfig config, boolean areAllSitesLost) throws IOException {
     BackupManifest manifest = files.readManifest();
     checkEqual("deployment", manifest.getDeployment(), config.deployment());
-    // The manuals of earlier releases gave the first site the backup of the last running site.
-    boolean restoresOnlyDirectory =
-        areAllSitesLost
-            && manifest.getUsesDirectoryCopy()
-            && config.site().equals(config.getSiteNames().getFirst())
-            && !config.site().equals(manifest.getSite());
-    if (!restoresOnlyDirectory) {
-      checkEqual("site", manifest.getSite(), config.site());
-    }
+    checkEqual("site", manifest.getSite(), config.site());
     checkEqual("partitions", manifest.getPartitionCount(), config.partitions());
     if (manifest.getDeclarationPending() && !areAllSitesLost) {
       throw new IOException(
@@ -78,15 +70,9 @@ public final class RestoreSource implements InitialState {
           .setRevision(directory.getRevision())
           .setCreateMillis(Timestamps.toMillis(manifest.getCreateTime()));
     }
-    var source =
-        new RestoreSource(
-            files,
-            info.build(),
-            restoresOnlyDirectory
-                ? directory.toBuilder().clearBackupPositions().build()
-                : directory);
+    var source = new RestoreSource(files, info.build(), directory);
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
-      if (snapshot.getId().hasPartition() ? !restoresOnlyDirectory : info.hasDirectory()) {
+      if (snapshot.getId().hasPartition() || info.hasDirectory()) {
         source.snapshots.put(BackupFiles.getGroup(snapshot.getId()), snapshot);
       }
     }
