@@ -18,7 +18,7 @@ The losing branch has a step and then a signal. The winner has not scheduled the
 | Reset the winner to the fork, and replay the tail first | It rolls back what the new site has acknowledged, outside the lag window |
 
 The argument stands. The resulting order is also one that a slow worker produces without a failover, unless the sender had seen the step's effect.
-Test: `PendingSignalTest.signalPrecedesAnEarlierResultOfAStepThatTheWinnerHasNotScheduled`.
+Test: `PendingSignalTest.signalFollowsAnEarlierResultOfAStepThatTheWinnerHasNotScheduled`.
 
 ## The winner keeps a result that the losing branch compensated
 
@@ -30,7 +30,7 @@ Test: `PendingSignalTest.signalPrecedesAnEarlierResultOfAStepThatTheWinnerHasNot
 | Recognize a compensation by its input, which contains the earlier result | A reminder contains the receipt too, and a codec hides both |
 
 The argument stands: the fault needs no salvage, only a replicated reservation and a stranded release.
-Test: `SalvageTest.winnerKeepsACompensatedResultIfANewSignalSelectsAnotherPath`. `MultiSiteInvariant` checks the remedy.
+Test: `SalvageTest.winnerKeepsNoCompensatedResultIfANewSignalSelectsAnotherPath`. `MultiSiteInvariant` checks the remedy.
 
 ## A lost attempt reports by activity ID
 
@@ -43,7 +43,7 @@ The request is the same whether the winner's attempt or a lost one sends it.
 | Refuse every report by ID for an activity that is newer than an open lag window | Exact until the tail arrives, but no such activity completes while a site is down. Afterwards the previous row applies |
 
 The argument stands. The server can detect the ambiguity, and cannot resolve it.
-Tests: `ActivityIdConflictTest.resultCompletesAnotherStepIfTheApplicationCountsItsSteps` and `lostAttemptCompletesNoOtherStepByTokenOrBusinessId`.
+Tests: `ActivityIdConflictTest.resultCompletesNoOtherStepIfTheApplicationCountsItsSteps` and `lostAttemptCompletesNoOtherStepByTokenOrBusinessId`.
 
 ## An SDK repeats a report by activity ID
 
@@ -54,7 +54,7 @@ An equal report is a repeat, or belongs to the next activity with that ID.
 | Acknowledge a report that equals the ID's last outcome | Two approvals have equal results. The second would be acknowledged and lost |
 | Do so only if the report names a closed run | Sound, since no next activity can follow, so the argument is too wide here. But a retry usually finds the run open, so callers must handle `NOT_FOUND` anyway. It costs a scan of the run, and differs from Temporal. Not built |
 
-The argument stands for open runs. Tests: `RetriedActivityReportTest.repeatedResultByIdIsNotFoundAndStaysSaved` and `repeatedResultCompletesTheNextActivityByIdButNotByToken`.
+The argument stands for open runs. Tests: `RetriedActivityReportTest.repeatedResultByIdIsNotFoundAndStaysSaved` and `repeatedResultByIdCompletesNoOtherActivity`.
 
 ## A signal is repeated under a new request ID
 
@@ -85,4 +85,4 @@ Three nodes after a power cut have the same disks and messages as their copies, 
 | A hardware counter, or an external witness | It is state outside the site's disks. A second site is that witness |
 | Ask an operator after each restart of all nodes | Exact if the operator knows, but no power cut would end unattended |
 
-The argument stands. Tests: `MemberChangeTest.isolatedFormerMembersOnDiskCopiesFormASecondGroup` and `isolatedFormerMembersFormNoGroupIfTheirDiskCopiesAreWiped`.
+The argument stands. Tests: `MemberChangeTest.isolatedFormerMembersOnDiskCopiesFormNoSecondGroup` and `isolatedFormerMembersFormNoGroupIfTheirDiskCopiesAreWiped`.

@@ -14,7 +14,7 @@
 
 - **What remains.** While the old site is down, `step-3` cannot be told from `customs-filing-4711`. Refusing both would stop the recommended use of reports by ID for the whole outage.
   A report that arrives after its attempt's timeout is not recognized either. Without that end, the winner's step could never be completed by ID.
-- **Test.** `ActivityIdConflictTest`. `resultCompletesAnotherStepIfTheApplicationCountsItsSteps` shows the remainder.
+- **Test.** `ActivityIdConflictTest`. `resultCompletesNoOtherStepIfTheApplicationCountsItsSteps` shows the remainder.
 - **Cost in availability.** While a lag window is open, an activity with a generated ID that the old site does not know cannot be completed by ID, unless the report names a run
   that started after the failover. Its attempts time out. Before, that ended after one start-to-close timeout, and spared later chains. `--unknown-workflow-timeout` bounds it.
   A business ID whose plain input differs between the branches, for example by a timestamp, is refused for one timeout of the lost attempt. Reports by token are not affected.

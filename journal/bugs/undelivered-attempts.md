@@ -40,4 +40,4 @@ two attempts reached their 30 s timeout. Both were eager activities whose comple
 Take two executions. In one, the worker reads the task, runs it and dies before it reports. In the other, the connection breaks with the task in a buffer.
 The server sends and receives the same bytes in both. A release would run the first a second time, against `MaximumAttempts`, so both time out.
 The same holds for a node that fails just before or just after its write. Only an acknowledgement before the worker starts could tell them apart, and the SDK protocol has none.
-`attemptWhoseResponseIsLostOnItsConnectionTimesOut` and `PausedNodeDispatchTest` show the two cases, and the guarantees state the limit.
+`attemptWhoseResponseIsLostOnItsConnectionReachesAnotherWorker` and `PausedNodeDispatchTest` show the two cases, and the guarantees state the limit.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberChangeTest {
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 6);
@@ -163,22 +164,25 @@ class MemberChangeTest {
     cluster.verifyConvergence();
   }
 
-  /** A limit of the design: these disks look like those after a power cut, which must resume. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void isolatedFormerMembersOnDiskCopiesFormASecondGroup(boolean isOneDiskEmpty) {
-    isolateFormerMembersOnCopies(isOneDiskEmpty ? NODES.subList(2, 3) : List.of());
+  /** These disks look like those after a power cut, which must resume. */
+  @Test
+  @ExpectedToFail(
+      value = "Former members on disk copies form a second group",
+      withExceptions = AssertionError.class)
+  void isolatedFormerMembersOnDiskCopiesFormNoSecondGroup() {
+    isolateFormerMembersOnCopies(List.of());
 
-    cluster
-        .getScheduler()
-        .runUntil(
-            "a leader among the former members",
-            () -> cluster.findStatus(NODES.get(0), GROUP).orElseThrow().leader() != null);
+    verifyFormerMembersElectNoLeader();
+  }
 
-    assertThat(cluster.findStatus(NODES.get(0), GROUP).orElseThrow().leader())
-        .isIn(NODES.subList(0, 3));
-    assertThat(cluster.findStatus(NODES.get(3), GROUP).orElseThrow().leader())
-        .isIn(NODES.subList(3, 6));
+  @Test
+  @ExpectedToFail(
+      value = "One former member on a copy and one on an empty disk form a second group",
+      withExceptions = AssertionError.class)
+  void isolatedFormerMembersOnACopyAndAnEmptyDiskFormNoSecondGroup() {
+    isolateFormerMembersOnCopies(NODES.subList(2, 3));
+
+    verifyFormerMembersElectNoLeader();
   }
 
   @Test

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvageTest {
   private static final int LAST_USED_SEQUENCE =
@@ -268,9 +269,12 @@ class SalvageTest {
     assertThat(winner.getRun().getActivitiesList()).isEmpty();
   }
 
-  /** A limit of the design: nothing marks a step as a compensation. */
+  /** Nothing marks a step as a compensation. */
   @Test
-  void winnerKeepsACompensatedResultIfANewSignalSelectsAnotherPath() {
+  @ExpectedToFail(
+      value = "The winner keeps a result that the losing branch has compensated",
+      withExceptions = AssertionError.class)
+  void winnerKeepsNoCompensatedResultIfANewSignalSelectsAnotherPath() {
     TestBranch winner = loseStepsAroundTimer("reserve", "release", "paid");
 
     winner.completeTask(scheduleActivity("ship"));
@@ -279,8 +283,7 @@ class SalvageTest {
     assertThat(winner.getHistory())
         .filteredOn(HistoryEvent::hasActivityTaskCompletedEventAttributes)
         .map(event -> toText(event.getActivityTaskCompletedEventAttributes().getResult()))
-        .containsExactly("reserve");
-    assertThat(winner.getRun().getActivitiesList()).hasSize(1);
+        .doesNotContain("reserve");
   }
 
   @Test

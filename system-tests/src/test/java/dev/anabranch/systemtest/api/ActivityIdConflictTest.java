@@ -25,6 +25,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both branches dispatch an activity with one ID, and a result is reported by that ID. */
 class ActivityIdConflictTest {
@@ -193,15 +194,18 @@ class ActivityIdConflictTest {
     assertThat(countResults()).isOne();
   }
 
-  /** A limit of the design: without the tail, such an ID looks like a business ID. */
+  /** Without the tail, such an ID looks like a business ID. */
   @Test
-  void resultCompletesAnotherStepIfTheApplicationCountsItsSteps() {
+  @ExpectedToFail(
+      value = "A report by an ID such as step-3 completes another step of the winner",
+      withExceptions = AssertionError.class)
+  void resultCompletesNoOtherStepIfTheApplicationCountsItsSteps() {
     strandActivity("step-3");
     forkAtWest("order-B");
 
     completeById();
 
-    assertThat(countResults()).isOne();
+    assertThat(countResults()).isZero();
   }
 
   @ParameterizedTest

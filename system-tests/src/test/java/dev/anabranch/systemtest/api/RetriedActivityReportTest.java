@@ -22,6 +22,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An SDK repeats a report on an activity whose reply it has not received. */
 class RetriedActivityReportTest {
@@ -125,15 +126,26 @@ class RetriedActivityReportTest {
   }
 
   @Test
-  void repeatedResultCompletesTheNextActivityByIdButNotByToken() {
+  void repeatedResultByTokenCompletesNoOtherActivity() {
     ByteString token = startActivity();
     completeActivity(east, token, "receipt");
     startActivity(worker);
 
     assertThat(completeActivity(east, token, "receipt")).isEqualTo(Code.OK);
     assertThat(countResults()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The retry of a report by ID completes the next activity with that ID",
+      withExceptions = AssertionError.class)
+  void repeatedResultByIdCompletesNoOtherActivity() {
+    ByteString token = startActivity();
+    completeActivity(east, token, "receipt");
+    startActivity(worker);
+
     assertThat(completeActivityById()).isEqualTo(Code.OK);
-    assertThat(countResults()).isEqualTo(2);
+    assertThat(countResults()).isOne();
   }
 
   private Code completeActivityById() {

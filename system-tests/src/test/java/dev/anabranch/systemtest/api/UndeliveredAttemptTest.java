@@ -23,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt that reaches no worker because nodes are slow must not count as an attempt. */
 class UndeliveredAttemptTest {
@@ -114,7 +115,10 @@ class UndeliveredAttemptTest {
 
   /** The node cannot tell this worker from one that has received the task and is running it. */
   @Test
-  void attemptWhoseResponseIsLostOnItsConnectionTimesOut() {
+  @ExpectedToFail(
+      value = "The attempt times out without having run",
+      withExceptions = AssertionError.class)
+  void attemptWhoseResponseIsLostOnItsConnectionReachesAnotherWorker() {
     worker.scheduleActivities(WORKFLOW_ID, List.of(createActivity(5).build()));
     SiteBalancer address = remoteNode.getDirectAddress();
     address.setResponseLossProbability(1);
@@ -122,9 +126,9 @@ class UndeliveredAttemptTest {
     assertThatThrownBy(remoteWorker::pollActivity).hasMessageContaining("response lost");
 
     var poll = worker.startActivityPoll();
-    worker.getClient().awaitEvents(WORKFLOW_ID, EventType.EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT, 1);
+    scenario.runFor(Duration.ofSeconds(30));
 
-    assertThat(poll).isNotDone();
+    assertThat(poll).isCompleted();
   }
 
   private void holdFramesToRemoteNode() {

@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt that its caller has abandoned reaches the leader after a later one was refused. */
 final class AbandonedAttemptScenarioTest {
@@ -126,16 +127,19 @@ final class AbandonedAttemptScenarioTest {
     assertThat(sendAndCountProbes(signal, probeNanos)).isOne();
   }
 
-  /** A limit of the design: the server sees a client that waits for this attempt. */
+  /** The server sees a client that waits for this attempt. */
   @Test
-  void refusedSignalTakesEffectIfAProxyDeliversItLateAndAnswersTheProbe() {
+  @ExpectedToFail(
+      value = "An abandoned attempt takes effect behind a proxy that answers the probe",
+      withExceptions = AssertionError.class)
+  void refusedSignalHasNoEffectIfAProxyDeliversItLateAndAnswersTheProbe() {
     var signal = requests.createSignal(WORKFLOW_ID, "tracking");
     assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
     startWorkflow();
 
     assertThat(sendAndCountProbes(signal, OptionalLong.empty())).isOne();
 
-    assertThat(countSignals()).isOne();
+    assertThat(countSignals()).isZero();
   }
 
   @Test

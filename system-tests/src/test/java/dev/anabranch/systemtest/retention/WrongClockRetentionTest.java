@@ -44,7 +44,9 @@ class WrongClockRetentionTest {
   }
 
   @Test
-  @ExpectedToFail("Retention counts from the close time, which one clock has written")
+  @ExpectedToFail(
+      value = "Retention counts from the close time, which one clock has written",
+      withExceptions = AssertionError.class)
   void clockThatIsBehindDeletesNothing() {
     Scenario scenario = startScenario(3, 1);
     ScenarioClient east = scenario.getSite("east").getClient();

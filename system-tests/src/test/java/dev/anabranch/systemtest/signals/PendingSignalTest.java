@@ -14,6 +14,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of stranded signals among salvaged results, and before the close of their run. */
 class PendingSignalTest extends StrandedTailFixture {
@@ -41,15 +42,18 @@ class PendingSignalTest extends StrandedTailFixture {
 
   /** The server cannot tell whether the winner will reach the step, or needs the signal first. */
   @Test
-  void signalPrecedesAnEarlierResultOfAStepThatTheWinnerHasNotScheduled() {
+  @ExpectedToFail(
+      value = "A re-injected signal overtakes the step that preceded it",
+      withExceptions = AssertionError.class)
+  void signalFollowsAnEarlierResultOfAStepThatTheWinnerHasNotScheduled() {
     runCharge(east, "x");
     sendSignal(east, "ship");
     forkAndHeal();
 
     completeTask(central, pollWorkflowTask(central), CHARGE);
 
-    assertThat(listInputsAndResults(central)).containsExactly(SIGNAL, SIGNAL, SIGNAL, RESULT);
     assertThat(getStepResults(central)).containsExactly("x@east");
+    assertThat(listInputsAndResults(central)).containsExactly(SIGNAL, SIGNAL, RESULT, SIGNAL);
   }
 
   @Test

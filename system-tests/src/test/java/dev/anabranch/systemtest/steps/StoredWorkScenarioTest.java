@@ -189,6 +189,14 @@ final class StoredWorkScenarioTest extends MemoryFixture {
         .containsExactlyElementsOf(signalNames);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Results of over 50 MiB are not salvaged, so their steps run again",
+      withExceptions = AssertionError.class)
+  void switchKeepsTheResultsOfALargeTail() {
+    switchKeepsAllResultsOfATailOrNone(27, 27);
+  }
+
   @ParameterizedTest
   @CsvSource({"4, 4", "27, 0"})
   void switchKeepsAllResultsOfATailOrNone(int stepCount, int expectedRowCount) {
