@@ -193,6 +193,11 @@ public final class InputIds {
     return forCall("/stop/" + inputId);
   }
 
+  /** The key of the failure with which the run {@code senderRunId} is answered for a message. */
+  public static String forMessageFailure(String senderRunId, String messageId) {
+    return forCall("/failure/" + senderRunId + "/" + messageId);
+  }
+
   /** The key of a pause, or of an unpause unless {@code isPause}. */
   public static String forPause(boolean isPause, String requestId) {
     return forCall((isPause ? "/pause/" : "/unpause/") + requestId);

@@ -8,6 +8,7 @@ import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.reconciliation.OrphanInputs;
+import dev.anabranch.engine.request.RequestReceipts;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StopMarkers;
@@ -41,8 +42,9 @@ import org.jspecify.annotations.Nullable;
  * Applies one message at the leader of its target's partition.
  *
  * <p>The response names a transition whose confirmation makes the reply final, also for a failure.
- * A cancellation or termination is a control operation: it waits for the confirmation of the run's
- * start, writes a stop marker, and is a barrier for the target's activities.
+ * A failure is stored, so that a delayed or repeated delivery gets it too. A cancellation or
+ * termination is a control operation: it waits for the confirmation of the run's start, writes a
+ * stop marker, and is a barrier for the target's activities.
  */
 final class MessageDelivery {
   /** The message has had no effect, and its sender repeats it. */
@@ -60,6 +62,8 @@ final class MessageDelivery {
   /** The start or reset whose confirmation the message has awaited, or empty. */
   private String admittedOriginRunId = "";
 
+  private boolean hasCheckedConflict;
+
   MessageDelivery(Partition partition, DeliverMessageRequest request) {
     this.partition = partition;
     this.request = request;
@@ -69,15 +73,19 @@ final class MessageDelivery {
 
   CompletableFuture<DeliverMessageResponse> deliverMessage(AncestorClient ancestors) {
     return awaitConfirmedStart()
-        .thenCompose(_ -> findAddressedRun())
+        .thenCompose(_ -> decideMessage())
+        .thenCompose(response -> resolveConflict(ancestors, response))
+        .thenCompose(this::recoverOrphanInputs)
+        .thenApply(this::omitReplicatedId);
+  }
+
+  private CompletableFuture<DeliverMessageResponse.Builder> decideMessage() {
+    return findAddressedRun()
         .thenCompose(
             run ->
                 readLateSignals()
                     .thenCompose(
-                        signals -> updateTarget(run.filter(each -> !Runs.isOpen(each)), signals)))
-        .thenCompose(response -> deferOrphanConflict(ancestors, response))
-        .thenCompose(this::recoverOrphanInputs)
-        .thenApply(this::omitReplicatedId);
+                        signals -> updateTarget(run.filter(each -> !Runs.isOpen(each)), signals)));
   }
 
   private CompletableFuture<Void> awaitConfirmedStart() {
@@ -148,6 +156,7 @@ final class MessageDelivery {
   private CompletableFuture<DeliverMessageResponse.Builder> updateTarget(
       Optional<RunState> closedRun, List<WorkflowInput> lateSignals) {
     List<String> inputIds = new ArrayList<>(MessageReceiver.listInputIds(message));
+    inputIds.add(getFailureKey());
     lateSignals.forEach(signal -> inputIds.add(signal.getReceipt().getInputId()));
     return partition.updateWorkflow(
         key,
@@ -165,8 +174,11 @@ final class MessageDelivery {
         });
   }
 
-  /** A child start can overtake the termination of the orphan that has its workflow ID. */
-  private CompletableFuture<DeliverMessageResponse.Builder> deferOrphanConflict(
+  /**
+   * A child start can overtake the termination of the orphan that has its workflow ID. Any other
+   * conflict is decided again, and then stored.
+   */
+  private CompletableFuture<DeliverMessageResponse.Builder> resolveConflict(
       AncestorClient ancestors, DeliverMessageResponse.Builder response) {
     if (response.getReply().getOutcome() != Outcome.OUTCOME_ALREADY_EXISTS) {
       return completedFuture(response);
@@ -181,7 +193,11 @@ final class MessageDelivery {
                     .readWorkflow(key)
                     .thenApply(
                         target -> mayAwaitTermination || Orphans.isClosedOrphan(target.state())))
-        .thenApply(isOrphan -> isOrphan ? DEFERRAL.toBuilder() : response);
+        .thenCompose(
+            isOrphan -> {
+              hasCheckedConflict = true;
+              return isOrphan ? completedFuture(DEFERRAL.toBuilder()) : decideMessage();
+            });
   }
 
   private CompletableFuture<DeliverMessageResponse.Builder> recoverOrphanInputs(
@@ -227,6 +243,11 @@ final class MessageDelivery {
       return DEFERRAL.toBuilder();
     }
     OutboxSender.requireVersion(decision, request.getFailoverVersion());
+    MessageReply earlierFailure =
+        RequestReceipts.findResult(update::findInput, getFailureKey(), MessageReply.parser());
+    if (earlierFailure != null) {
+      return createResponse(update, earlierFailure);
+    }
     if (requiresAdmission(decision) && claimUnconfirmedStart(update) != null) {
       throw new ApiException(
           Code.UNAVAILABLE,
@@ -250,7 +271,30 @@ final class MessageDelivery {
         // The record is needed only if the parent's close rolls back.
         update.discardRollbackOfStart();
       }
+      if (isFinalFailure(reply)
+          && (decision.hasOpenRun() || !canTailWin)
+          && decision.getContext().formatVersion() >= FormatVersions.VERSION_4) {
+        RequestReceipts.recordResult(decision, getFailureKey(), reply);
+      }
     }
+    return createResponse(update, reply);
+  }
+
+  /** Returns whether the sender records the failure {@code reply}, which must then stay true. */
+  private boolean isFinalFailure(MessageReply reply) {
+    return message.getInitiatedEventId() != 0
+        && reply.getOutcome() != Outcome.OUTCOME_CHILD_DELETED
+        && (reply.getOutcome() != Outcome.OUTCOME_ALREADY_EXISTS || hasCheckedConflict);
+  }
+
+  /** The run of a reset can send the message of its base run again, which is decided anew. */
+  private String getFailureKey() {
+    return InputIds.forMessageFailure(message.getSender().getRunId(), message.getId());
+  }
+
+  private DeliverMessageResponse.Builder createResponse(
+      WorkflowTransaction update, MessageReply reply) {
+    Decision decision = update.getDecision();
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
     if (!decision.getState().hasTipId()) {
       return response;
