@@ -451,9 +451,21 @@ public final class WorkflowRouter {
       }
     }
 
-    private void handleFailure(List<PollClaim> claims, ApiException error) {
+    /** A leader knows only its own attempt, and the client's call consists of all of them. */
+    private ApiException correctClaimOfNoEffect(ApiException error) {
+      String message = error.getStatus().getMessage();
+      if (!message.endsWith(Confirmations.NO_EFFECT_SUFFIX)) {
+        mayHaveWritten = true;
+        return error;
+      }
+      return mayHaveWritten
+          ? new ApiException(error.getCode(), message.replace(Confirmations.NO_EFFECT_SUFFIX, ""))
+          : error;
+    }
+
+    private void handleFailure(List<PollClaim> claims, ApiException attemptError) {
+      ApiException error = correctClaimOfNoEffect(attemptError);
       if (error.getCode() == Code.UNAVAILABLE || error.getCode() == Code.INTERNAL) {
-        mayHaveWritten |= !error.getStatus().getMessage().endsWith(Confirmations.NO_EFFECT_SUFFIX);
         claims.forEach(claim -> claim.recoverTask(key.workflowId()));
         envelope.setIsRetry(true);
       } else {
@@ -488,12 +500,8 @@ public final class WorkflowRouter {
           && context.getReplyTime().compareTo(retryDelay.plus(RETRY_BACKOFF.maxDelay())) > 0;
     }
 
-    /** A leader knows only its own attempt, and the client's call consists of all of them. */
-    private ApiException createUnavailableError(ApiException cause) {
-      String message = cause.getStatus().getMessage();
-      return new ApiException(
-          Code.UNAVAILABLE,
-          mayHaveWritten ? message.replace(Confirmations.NO_EFFECT_SUFFIX, "") : message);
+    private static ApiException createUnavailableError(ApiException cause) {
+      return new ApiException(Code.UNAVAILABLE, cause.getStatus().getMessage());
     }
   }
 }
