@@ -160,6 +160,12 @@ public final class ActivityApplier {
             activity.clearHeartbeatDetails();
           }
           if (modified.hasOptions()) {
+            if (activity.getPermitId() != 0 && !activity.hasPermitOptions()) {
+              activity
+                  .getPermitOptionsBuilder()
+                  .setTaskQueue(activity.getAttributes().getTaskQueue())
+                  .setPriority(activity.getAttributes().getPriority());
+            }
             ActivityOptionsCodec.replaceOptions(activity, modified.getOptions());
           }
           activity
@@ -221,6 +227,7 @@ public final class ActivityApplier {
         .clearStartTransitionId()
         .clearRequestId()
         .clearPermitId()
+        .clearPermitOptions()
         .clearResetAttempts()
         .clearResetHeartbeat();
   }

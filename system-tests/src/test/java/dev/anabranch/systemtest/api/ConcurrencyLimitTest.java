@@ -15,6 +15,7 @@ import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.PendingActivityState;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,6 +71,31 @@ class ConcurrencyLimitTest extends QueueFixture {
     scenario.runFor(Duration.ofMillis(100));
 
     assertThat(keys).containsExactly("slow", "slow", "slow", "other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"priority.fairness_key", "task_queue.name"})
+  void runningAttemptKeepsItsSlotWhenItsOptionsChange(String fieldPath) {
+    scheduleActivities("a", 0, 1, 2 * KEY_LIMIT);
+    List<PollActivityTaskQueueResponse> tasks = new ArrayList<>();
+    startPollers(worker, 10, tasks::add);
+    scenario.runFor(Duration.ofSeconds(5));
+    var request = UpdateActivityOptionsRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request
+        .setId(tasks.getFirst().getActivityId())
+        .getExecutionBuilder()
+        .setWorkflowId("workflow-0");
+    request.getActivityOptionsBuilder().getPriorityBuilder().setFairnessKey("b");
+    request.getActivityOptionsBuilder().getTaskQueueBuilder().setName("other");
+    request.getUpdateMaskBuilder().addPaths(fieldPath);
+
+    worker.getClient().call(WorkflowServiceGrpc.getUpdateActivityOptionsMethod(), request.build());
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(tasks).hasSize(KEY_LIMIT);
+
+    worker.completeActivity(tasks.getFirst().getTaskToken());
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(tasks).hasSize(KEY_LIMIT + 1);
   }
 
   @Test

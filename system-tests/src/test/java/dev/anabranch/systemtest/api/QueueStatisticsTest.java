@@ -2,6 +2,8 @@ package dev.anabranch.systemtest.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedSite;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class QueueStatisticsTest {
   private final Scenario scenario =
@@ -56,6 +59,22 @@ final class QueueStatisticsTest {
 
     scenario.runFor(Duration.ofSeconds(31));
     assertThat(readActivityStats().getTasksDispatchRate()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The count omits the partitions without a leader, and does not say so",
+      withExceptions = AssertionError.class)
+  void countWithoutAQuorumIsCompleteOrRefused() {
+    worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("step", 0)));
+    east.getNodes().stream().skip(1).forEach(node -> node.getMachine().killProcess());
+    scenario.runFor(Duration.ofSeconds(20));
+
+    try {
+      assertThat(readActivityStats().getApproximateBacklogCount()).isOne();
+    } catch (ApiException error) {
+      assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
+    }
   }
 
   private TaskQueueStats readActivityStats() {

@@ -25,6 +25,7 @@ import dev.anabranch.server.partition.WriteLease;
 import dev.anabranch.server.partition.context.StateChange;
 import dev.anabranch.server.partition.store.PartitionTable;
 import io.temporal.api.common.v1.Priority;
+import io.temporal.api.taskqueue.v1.TaskQueue;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -199,17 +200,27 @@ public final class AttemptSlots implements StateListener {
       PendingActivity activity = run.getActivities(index);
       if (activity.getPermitId() != 0) {
         slots = slots.isEmpty() ? new LinkedHashSet<>() : slots;
-        Priority priority =
-            Priorities.inheritPriority(
-                run.getStart().getPriority(), activity.getAttributes().getPriority());
-        slots.add(
-            new Slot(
-                activity.getAttributes().getTaskQueue().getName(),
-                activity.getPermitId(),
-                priority.getFairnessKey()));
+        slots.add(createSlot(run, activity));
       }
     }
     return slots;
+  }
+
+  /** A change of the options applies to the next attempt, and leaves the running one its slot. */
+  private static Slot createSlot(RunState run, PendingActivity activity) {
+    boolean hasChanged = activity.hasPermitOptions();
+    TaskQueue queue =
+        hasChanged
+            ? activity.getPermitOptions().getTaskQueue()
+            : activity.getAttributes().getTaskQueue();
+    Priority priority =
+        hasChanged
+            ? activity.getPermitOptions().getPriority()
+            : activity.getAttributes().getPriority();
+    return new Slot(
+        queue.getName(),
+        activity.getPermitId(),
+        Priorities.inheritPriority(run.getStart().getPriority(), priority).getFairnessKey());
   }
 
   private static KeyBuilder startKey(QueueKey queue) {
