@@ -1,8 +1,12 @@
 package dev.anabranch.systemtest.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
@@ -53,6 +57,35 @@ final class ShorterRetentionTest {
     scenario.runFor(GRACE_PERIOD);
 
     assertThat(east.listRuns()).hasSize(1);
+  }
+
+  @Test
+  void correctionFailsUntilTheOnlySiteOfTheNamespaceHasIt() {
+    Scenario scenario = Scenario.start(THREE_SITES);
+    scenario
+        .getSite("east")
+        .getClient()
+        .call(
+            AdminServiceGrpc.getCreateNamespaceMethod(),
+            CreateNamespaceRequest.newBuilder()
+                .setNamespace("local")
+                .setActiveSite("west")
+                .addSites("west")
+                .build());
+    scenario.createClient("west", "local").awaitActive();
+    var update = UpdateNamespaceRequest.newBuilder().setNamespace("local");
+    update.getConfigBuilder().setWorkflowExecutionRetentionTtl(Durations.fromDays(30));
+    NetworkFault isolation = scenario.getSite("west").isolate();
+    scenario.runFor(Duration.ofSeconds(15));
+    ScenarioClient east = scenario.getSite("east").getClient();
+
+    assertThatThrownBy(
+            () -> east.callOnce(WorkflowServiceGrpc.getUpdateNamespaceMethod(), update.build()))
+        .hasMessageContaining("site west can still delete");
+
+    isolation.heal();
+    scenario.runFor(Duration.ofSeconds(15));
+    east.call(WorkflowServiceGrpc.getUpdateNamespaceMethod(), update.build());
   }
 
   @Test

@@ -27,16 +27,34 @@ record SettingsEnforcer(
       UpdateNamespaceCommand command, DirectorySnapshot directory) {
     SettingsUpdate settings = command.getSettings();
     NamespaceRecord namespace = directory.findById(command.getNamespaceId());
+    boolean changesDurability = settings.hasDurability() || settings.hasMultiSiteActivityTypes();
     if (namespace == null
-        || !namespace.getReplicated()
-        || !(settings.hasDurability()
-            || settings.hasMultiSiteActivityTypes()
-            || settings.hasRetention())) {
+        || !(settings.hasRetention() || (changesDurability && namespace.getReplicated()))) {
       return CompletableFuture.completedFuture(null);
     }
-    return pollProgress(
-        namespace,
-        probe.applyBarrier(namespace.getActiveSite(), namespace, LeaseProtocol.GRANT_DURATION));
+    CompletableFuture<?> barrier =
+        probe.applyBarrier(namespace.getActiveSite(), namespace, LeaseProtocol.GRANT_DURATION);
+    return namespace.getReplicated()
+        ? pollProgress(namespace, barrier)
+        : requireBarrier(namespace, barrier);
+  }
+
+  /** A namespace of one site writes without a lease, so only the barrier shows the enforcement. */
+  private CompletableFuture<Void> requireBarrier(
+      NamespaceRecord namespace, CompletableFuture<?> barrier) {
+    return barrier.handleAsync(
+        (_, failure) -> {
+          if (failure != null) {
+            throw new ApiException(
+                Code.ABORTED,
+                "The settings are saved, but site %s can still delete runs by the previous retention (%s). Repeat the command."
+                    .formatted(
+                        namespace.getActiveSite(),
+                        Futures.requireApiException(failure).getMessage()));
+          }
+          return null;
+        },
+        controlLoop);
   }
 
   private CompletableFuture<Void> pollProgress(

@@ -1,0 +1,9 @@
+# clocks-9: the acknowledged undo of a shorter retention did not protect a namespace of one site
+
+- **Found by** an independent tester (a model), clocks.
+- **Symptom.** The command exited with 0 at another site, and the isolated site deleted the run anyway.
+- **Cause.** `SettingsEnforcer` waited only for replicated namespaces, whose site stops without a lease. A namespace of one site needs none.
+- **Fix.** For such a namespace the answer waits for a barrier at every partition, and otherwise says that the site can still delete.
+- **Test.** `ShorterRetentionTest.correctionFailsUntilTheOnlySiteOfTheNamespaceHasIt`.
+- **Why the simulator missed it.** Its random runs change no settings, and replicate every namespace.
+- **Cost.** A change of the retention fails while a partition of that site has no leader, although the setting is saved.
