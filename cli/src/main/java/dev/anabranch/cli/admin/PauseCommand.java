@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -37,6 +38,8 @@ abstract class PauseCommand implements Callable<Integer> {
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final String IDENTITY = "anabranch-cli";
+  private static final Pattern QUERY_END =
+      Pattern.compile("(?i)(\\border\\s+by\\s+`?\\w+`?(\\s+(asc|desc))?)?[\\s;]*$");
 
   @ArgGroup(multiplicity = "1")
   private Target target = new Target();
@@ -109,7 +112,7 @@ abstract class PauseCommand implements Callable<Integer> {
     var request =
         ListWorkflowExecutionsRequest.newBuilder()
             .setNamespace(namespace.getName())
-            .setQuery(target.query)
+            .setQuery(orderByStartTime(target.query))
             .setPageSize(PAGE_SIZE);
     WorkflowExecutionStatus sourceStatus =
         isPause
@@ -133,6 +136,11 @@ abstract class PauseCommand implements Callable<Integer> {
       request.setNextPageToken(page.getNextPageToken());
     } while (!request.getNextPageToken().isEmpty());
     return new Result(runCount - failures.size(), failures);
+  }
+
+  /** In this order, a run that continues as new has its successor on a later page. */
+  static String orderByStartTime(String query) {
+    return QUERY_END.matcher(query).replaceFirst("") + " ORDER BY StartTime ASC";
   }
 
   private Optional<Failure> tryChangeRun(WorkflowServiceBlockingStub stub, WorkflowExecution run) {

@@ -76,10 +76,13 @@ public final class FailoverModule implements VoterRegistry {
         (_, delta) -> CompletableFuture.supplyAsync(() -> voter.createReport(delta), controlLoop));
     Gauge.builder("anabranch.failover.last.timestamp.seconds", this::getLastFailoverSeconds)
         .register(runtime.getMeterRegistry());
-    TimeGauge.builder(
-            "anabranch.lease.remaining", authority::getRemainingLeaseNanos, TimeUnit.NANOSECONDS)
-        .strongReference(true)
-        .register(runtime.getMeterRegistry());
+    // The only site of a deployment needs no lease.
+    if (topology.getSites().size() > 1) {
+      TimeGauge.builder(
+              "anabranch.lease.remaining", authority::getRemainingLeaseNanos, TimeUnit.NANOSECONDS)
+          .strongReference(true)
+          .register(runtime.getMeterRegistry());
+    }
   }
 
   /** Starts polling the site's metadata leader for the directory and the lease. */
