@@ -7,6 +7,8 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.backup.BackupServiceGrpc;
+import dev.anabranch.protocol.backup.BackupServiceGrpc.BackupServiceBlockingStub;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.protocol.node.NodeServiceGrpc.NodeServiceBlockingStub;
 import io.grpc.ClientInterceptor;
@@ -80,6 +82,11 @@ public final class SiteClient implements AutoCloseable {
 
   public AdminServiceBlockingStub getAdminService() {
     return AdminServiceGrpc.newBlockingStub(service.getRawChannel())
+        .withDeadlineAfter(CALL_TIMEOUT);
+  }
+
+  public BackupServiceBlockingStub getBackupService() {
+    return BackupServiceGrpc.newBlockingStub(service.getRawChannel())
         .withDeadlineAfter(CALL_TIMEOUT);
   }
 

@@ -20,6 +20,10 @@ public enum NodeFault {
   /** One byte of a log file or a table file has changed. */
   CORRUPT_FILE,
   /**
+   * Pages are zeroed, outdated or misplaced during packing and a backup. Then page files are lost.
+   */
+  DAMAGED_PAGES,
+  /**
    * Writes are on exactly two replicas. One returns with an old or empty disk while the other is
    * down.
    */

@@ -64,6 +64,7 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
             DataDirectoryFaults.corruptFile(cluster.getDataDirectory(node), run.getRandom());
         run.getLog().printLine("Changed one byte of %s", file.getFileName());
       }
+      case DAMAGED_PAGES -> new PageFileFaults(cluster, run, site, node).injectFaults();
       case LOST_MAJORITY_DISK -> loseMajorityDisk(node, nodes.get(1), nodes.get(2));
       case SITE_CRASH -> cluster.kill(site);
       case SLOW_DISK -> run.measureWritePause("slow disk", () -> disks.slowDownDisk(node));
