@@ -59,7 +59,8 @@ public interface LeaderSession extends KeyValueWriter, PageWriter {
 
   /**
    * Runs {@code query} off the loop, on a snapshot that has all writes committed by now. If it
-   * finds corrupt pages, it runs again after their repair.
+   * finds corrupt pages, it runs again after their repair, so an exception from the reader must
+   * leave no effect that the next run would repeat or skip.
    */
   <T> CompletableFuture<T> read(Function<? super GroupReader, T> query);
 

@@ -191,18 +191,23 @@ final class OrphanRecovery {
         .thenCompose(this::recoverPages);
   }
 
+  /** A repair of pages runs it again, so it removes the IDs only after the last read. */
   private List<ReceivedInput> readPage(WorkflowRows rows) {
     List<ReceivedInput> page = new ArrayList<>();
+    List<TransitionId> readIds = new ArrayList<>();
     long byteCount = 0;
-    for (int count = 0;
-        count < MAX_PAGE_SIZE && byteCount < MAX_PAGE_BYTES && !remainingIds.isEmpty();
-        count++) {
-      Transition transition = rows.findTransition(remainingIds.removeFirst());
+    for (TransitionId id : remainingIds) {
+      if (readIds.size() == MAX_PAGE_SIZE || byteCount >= MAX_PAGE_BYTES) {
+        break;
+      }
+      readIds.add(id);
+      Transition transition = rows.findTransition(id);
       if (transition != null) {
         byteCount += transition.getSerializedSize();
         addInputs(transition, page);
       }
     }
+    readIds.forEach(remainingIds::remove);
     return page;
   }
 

@@ -75,6 +75,8 @@ final class LegacyStepScan {
 
   /** Returns the cost for the pacer. Blocking. */
   private int scanBranches(WorkflowRows rows) {
+    steps.clear();
+    stepBytes = 0;
     LegacySteps derivation = new LegacySteps(run.getRunId());
     scanBranch(rows, tree.getWinningBranch(), derivation.createWinnerVisitor());
     for (Branch loser : tree.getLosingBranches()) {

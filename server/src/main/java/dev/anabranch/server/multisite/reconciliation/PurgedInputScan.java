@@ -36,13 +36,14 @@ final class PurgedInputScan {
       return true;
     }
     long[] byteCount = {0};
-    isComplete = true;
+    boolean[] hasMore = {false};
     rows.scanInputRows(
         nextKey,
         (rowKey, value) -> {
-          if (byteCount[0] >= maxBytes) {
-            nextKey = rowKey;
-            isComplete = false;
+          // After a repair of pages, the read continues at this row.
+          nextKey = rowKey;
+          hasMore[0] = byteCount[0] >= maxBytes;
+          if (hasMore[0]) {
             return false;
           }
           byteCount[0] += rowKey.length + value.length;
@@ -53,6 +54,7 @@ final class PurgedInputScan {
           }
           return true;
         });
+    isComplete = !hasMore[0];
     return isComplete;
   }
 

@@ -58,6 +58,8 @@ final class StepRetries {
   }
 
   private ByteString findSteps(GroupReader reader) {
+    matchingKeys.clear();
+    matchingStepCount = 0;
     Set<WorkflowKey> unsealedKeys = UnsealedSlots.readSlots(reader).keySet();
     return new NamespaceScan(reader, PartitionTable.WORKFLOW_HEAD, request.getNamespaceId())
         .scanPage(
