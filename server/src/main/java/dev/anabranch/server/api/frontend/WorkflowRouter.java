@@ -31,7 +31,6 @@ import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.leader.workflow.WorkflowMethods;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
@@ -264,8 +263,8 @@ public final class WorkflowRouter {
     private final WorkflowCall.Builder envelope;
     private final long startNanos = runtime.getClock().getMonotonicNanos();
     private final CompletableFuture<WorkflowReply> result = new CompletableFuture<>();
+    private final AttemptEffects effects = new AttemptEffects();
     private Duration retryDelay = RETRY_BACKOFF.minDelay();
-    private boolean mayHaveWritten;
 
     RoutedCall(
         WorkflowMethod<?, ?> method, WorkflowKey key, ByteString request, CallContext context) {
@@ -451,20 +450,8 @@ public final class WorkflowRouter {
       }
     }
 
-    /** A leader knows only its own attempt, and the client's call consists of all of them. */
-    private ApiException correctClaimOfNoEffect(ApiException error) {
-      String message = error.getStatus().getMessage();
-      if (!message.endsWith(Confirmations.NO_EFFECT_SUFFIX)) {
-        mayHaveWritten = true;
-        return error;
-      }
-      return mayHaveWritten
-          ? new ApiException(error.getCode(), message.replace(Confirmations.NO_EFFECT_SUFFIX, ""))
-          : error;
-    }
-
     private void handleFailure(List<PollClaim> claims, ApiException attemptError) {
-      ApiException error = correctClaimOfNoEffect(attemptError);
+      ApiException error = effects.recordFailure(attemptError);
       if (error.getCode() == Code.UNAVAILABLE || error.getCode() == Code.INTERNAL) {
         claims.forEach(claim -> claim.recoverTask(key.workflowId()));
         envelope.setIsRetry(true);
