@@ -1,16 +1,20 @@
 package dev.anabranch.server.archive;
 
-import com.google.protobuf.ByteString;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.objectstore.ObjectStore;
 import dev.anabranch.server.objectstore.ObjectStoreUrl;
 import dev.anabranch.server.objectstore.ObjectStores;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,9 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What the partitions and the API of a node share of the namespaces' archives. Thread-safe. */
 public final class Archives {
+  private static final int STORES_PER_UPLOAD_BUDGET = 4;
+
   private final ObjectStores stores;
   private final Duration interval;
+  private final SpoolDirectory spoolDirectory;
+  private final long uploadBytes;
   private final MemoryBudget uploadBudget;
+  private final Map<String, MemoryBudget> uploadBudgetsByUrl = new ConcurrentHashMap<>();
   private final Counter runCounter;
   private final Counter failureCounter;
   private final Counter damageCounter;
@@ -31,11 +40,14 @@ public final class Archives {
   /** {@code uploadBytes} bounds the batches that the node holds in memory. */
   public Archives(
       ObjectStores stores,
+      SpoolDirectory spoolDirectory,
       NodeClock clock,
       MeterRegistry registry,
       Duration interval,
       long uploadBytes) {
     this.stores = stores;
+    this.spoolDirectory = spoolDirectory;
+    this.uploadBytes = uploadBytes;
     this.clock = clock;
     this.interval = interval;
     this.uploadBudget = new MemoryBudget(uploadBytes);
@@ -53,37 +65,56 @@ public final class Archives {
 
   /** The namespace must have an archive. */
   public PartitionArchive getArchive(NamespaceRecord namespace, int partitionIndex) {
-    String url = namespace.getSettings().getArchiveUrl();
-    return new PartitionArchive(stores, url, namespace.getId(), partitionIndex, damageCounter);
+    return new PartitionArchive(
+        stores, ArchiveAddress.fromNamespace(namespace), partitionIndex, damageCounter);
   }
 
   /**
-   * Fails with {@code FAILED_PRECONDITION} unless this node can write and list the store, and the
-   * store refuses to overwrite an object. Without that, two leaders could lose each other's
-   * batches.
+   * Completes with the ID of the archive of {@code namespace} at {@code url}, which is {@code
+   * newId} if this call has created it. Fails with {@code FAILED_PRECONDITION} unless this node can
+   * write, read and list the store, and the store refuses to overwrite an object. Without that, two
+   * leaders could lose each other's batches.
    */
-  public CompletableFuture<Void> checkStore(ObjectStoreUrl url, String namespaceId) {
-    return stores
-        .callStore(
-            url,
-            store -> {
-              String key = BatchLog.getMarkerKey(namespaceId);
-              ByteString content = ByteString.copyFromUtf8(Manifest.FORMAT_VERSION + "\n");
-              boolean isOverwritten;
-              try {
-                store.createObject(key, content);
-                isOverwritten = store.createObject(key, content);
-                store.listNames(namespaceId);
-              } catch (ApiException failure) {
-                throw Errors.createFailedPrecondition("%s", failure.getMessage());
-              }
-              if (isOverwritten) {
-                throw Errors.createFailedPrecondition(
-                    "The store of %s ignores If-None-Match, which the archive needs.", url);
-              }
-              return true;
-            })
-        .thenRun(() -> {});
+  public CompletableFuture<String> openArchive(
+      NamespaceRecord namespace, ObjectStoreUrl url, String newId) {
+    return stores.callStore(
+        url,
+        store -> {
+          var marker = new ArchiveMarker(store, namespace.getId());
+          try {
+            if (url.toString().equals(namespace.getSettings().getArchiveUrl())) {
+              // A new archive would hide the loss of the current one, or a missing mount.
+              marker.requireId(namespace.getSettings().getArchiveId());
+              return namespace.getSettings().getArchiveId();
+            }
+            return createArchive(marker, newId);
+          } catch (ApiException failure) {
+            throw Errors.createFailedPrecondition("%s", failure.getMessage());
+          } catch (IOException failure) {
+            throw Errors.createFailedPrecondition(
+                "Cannot use the archive's object %s: %s. To begin a new archive, set --archive '' and then an empty location.",
+                store.formatUrl(marker.getKey()), failure.getMessage());
+          }
+        });
+  }
+
+  private static String createArchive(ArchiveMarker marker, String newId) throws IOException {
+    ObjectStore store = marker.store();
+    // Without the permission to list a key, S3 answers 403 instead of 404 if it is missing.
+    store.readRange(marker.getKey() + ".absent", 0, 1);
+    store.listNames(marker.namespaceId());
+    String archiveId = requireNonNullElse(marker.readId(), newId);
+    marker.createMarker(archiveId);
+    if (marker.createMarker(archiveId)) {
+      throw Errors.createFailedPrecondition(
+          "The store of %s ignores If-None-Match, which the archive needs.",
+          store.formatUrl(marker.getKey()));
+    }
+    return requireNonNullElse(marker.readId(), archiveId);
+  }
+
+  public SpoolDirectory getSpoolDirectory() {
+    return spoolDirectory;
   }
 
   public Duration getInterval() {
@@ -92,6 +123,12 @@ public final class Archives {
 
   public MemoryBudget getUploadBudget() {
     return uploadBudget;
+  }
+
+  /** Returns the share of {@link #getUploadBudget} that a store can hold while it is stalled. */
+  public MemoryBudget getStoreBudget(String url) {
+    return uploadBudgetsByUrl.computeIfAbsent(
+        url, _ -> new MemoryBudget(uploadBytes / STORES_PER_UPLOAD_BUDGET));
   }
 
   public void countRuns(int runCount) {

@@ -1,19 +1,21 @@
 package dev.anabranch.server.archive;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.ByteString;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
 /** Collects the runs of one batch. Not thread-safe. */
 public final class BatchBuilder {
-  private record Item(WorkflowExecutionInfo info, ByteString bytes) {}
+  private record Item(WorkflowExecutionInfo info, ByteSource bytes, long length) {}
 
   private final List<Item> items = new ArrayList<>();
   private final List<Manifest.Supersession> supersessions = new ArrayList<>();
@@ -21,12 +23,16 @@ public final class BatchBuilder {
   private TransitionId lastId = TransitionIds.NONE;
   private long byteCount;
 
-  /** {@code history} is a serialized {@code History}, which ends in the transition {@code id}. */
+  /**
+   * {@code history} is a serialized {@code History} of a known size, which ends in the transition
+   * {@code id}.
+   */
   public void addRun(
-      DescribeWorkflowExecutionResponse description, ByteString history, TransitionId id) {
-    ByteString bytes = BatchFormat.encodeItem(description, history);
-    items.add(new Item(description.getWorkflowExecutionInfo(), bytes));
-    byteCount += bytes.size();
+      DescribeWorkflowExecutionResponse description, ByteSource history, TransitionId id) {
+    ByteSource bytes = BatchFormat.encodeItem(description, history);
+    long length = bytes.sizeIfKnown().get();
+    items.add(new Item(description.getWorkflowExecutionInfo(), bytes, length));
+    byteCount += length;
     lastId = Comparators.max(lastId, id, TransitionIds.ORDER);
   }
 
@@ -48,9 +54,9 @@ public final class BatchBuilder {
   }
 
   /** Computes the checksums of all runs. */
-  Manifest buildManifest() {
+  Manifest buildManifest() throws IOException {
     List<Manifest.Run> runs = new ArrayList<>();
-    int offset = 0;
+    long offset = 0;
     for (Item item : items) {
       WorkflowExecutionInfo info = item.info();
       runs.add(
@@ -64,9 +70,9 @@ public final class BatchBuilder {
               Timestamps.toMillis(info.getCloseTime()),
               info.getHistoryLength(),
               offset,
-              item.bytes().size(),
-              BatchFormat.computeChecksum(item.bytes())));
-      offset += item.bytes().size();
+              item.length(),
+              item.bytes().hash(Hashing.crc32c()).asInt()));
+      offset += item.length();
     }
     return new Manifest(
         Manifest.FORMAT_VERSION,
@@ -77,7 +83,7 @@ public final class BatchBuilder {
         List.copyOf(removedRunIds));
   }
 
-  ByteString joinItems() {
-    return ByteString.copyFrom(items.stream().map(Item::bytes).toList());
+  ByteSource joinItems() {
+    return ByteSource.concat(items.stream().map(Item::bytes).toList());
   }
 }

@@ -2,11 +2,16 @@ package dev.anabranch.server.archive;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import dev.anabranch.server.objectstore.ByteSources;
 import io.temporal.api.export.v1.ExportedExecutions;
 import io.temporal.api.export.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
@@ -18,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,7 +35,7 @@ import java.util.zip.CRC32C;
  * field 1001, fixed64   the length of field 1000 with its tag, and its CRC32C in the upper half
  * field 1000, bytes     the manifest in JSON
  * field 1, repeated     an item: field 1 is the history, and field 1000 the run's description
- * field 1002, repeated  zeros in place of a removed item
+ * field 1002, repeated  zeros in place of removed items that precede another
  * </pre>
  */
 final class BatchFormat {
@@ -48,20 +54,13 @@ final class BatchFormat {
 
   private BatchFormat() {}
 
-  static ByteString encodeItem(DescribeWorkflowExecutionResponse description, ByteString history) {
+  /** The size of {@code history} must be known, and so is that of the result. */
+  static ByteSource encodeItem(DescribeWorkflowExecutionResponse description, ByteSource history) {
     return encodeField(
         ExportedExecutions.WORKFLOWS_FIELD_NUMBER,
-        encodeField(WorkflowExecution.HISTORY_FIELD_NUMBER, history)
-            .concat(encodeField(DESCRIPTION_FIELD, description.toByteString())));
-  }
-
-  static ArchivedRun decodeItem(ByteString item, Manifest.Run run) throws IOException {
-    requireChecksum(item, run.checksum(), "run " + run.runId());
-    ByteString fields = readFields(item).getFirst();
-    List<ByteString> values = readFields(fields);
-    return new ArchivedRun(
-        DescribeWorkflowExecutionResponse.parseFrom(values.getLast()),
-        readFields(values.getFirst()));
+        ByteSource.concat(
+            encodeField(WorkflowExecution.HISTORY_FIELD_NUMBER, history),
+            encodeField(DESCRIPTION_FIELD, ByteSource.wrap(description.toByteArray()))));
   }
 
   /** Returns the bytes before the items. The JSON is padded with spaces to {@code minJsonBytes}. */
@@ -74,7 +73,9 @@ final class BatchFormat {
     }
     byte[] paddedJson = Arrays.copyOf(json, Math.max(json.length, minJsonBytes));
     Arrays.fill(paddedJson, json.length, paddedJson.length, (byte) ' ');
-    ByteString field = encodePaddedField(MANIFEST_FIELD, paddedJson);
+    ByteString field =
+        encodePaddedPrefix(MANIFEST_FIELD, paddedJson.length)
+            .concat(UnsafeByteOperations.unsafeWrap(paddedJson));
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     putVarint(header, HEADER_FIELD << 3 | WireFormat.WIRETYPE_FIXED64, 2);
     header.putInt(field.size()).putInt(computeChecksum(field));
@@ -109,26 +110,33 @@ final class BatchFormat {
   }
 
   /**
-   * Overwrites the runs {@code runIds}. The other items keep their offsets, for current readers.
+   * Returns {@code batch} without the runs {@code runIds}. The other items keep their offsets, for
+   * current readers. {@code itemReader} returns the items' bytes in a range of offsets.
    */
-  static ByteString removeRuns(ByteString batch, Set<String> runIds) throws IOException {
-    Manifest manifest = decodeManifest(batch);
-    int manifestEnd = readManifestEnd(batch);
-    byte[] bytes = batch.toByteArray();
-    encodeManifest(manifest.removeRuns(runIds), manifestEnd - HEADER_BYTES - FIELD_PREFIX_BYTES)
-        .asReadOnlyByteBuffer()
-        .get(bytes, 0, manifestEnd);
-    for (Manifest.Run run : manifest.runs()) {
-      if (manifestEnd + run.offset() + run.length() > bytes.length) {
-        throw new IOException("it ends within run " + run.runId());
+  static ByteSource removeRuns(
+      BatchLog.Batch batch, Set<String> runIds, Function<Range<Long>, ByteSource> itemReader) {
+    Manifest manifest = batch.manifest().removeRuns(runIds);
+    RangeSet<Long> keptRanges = TreeRangeSet.create();
+    manifest
+        .runs()
+        .forEach(
+            run -> keptRanges.add(Range.closedOpen(run.offset(), run.offset() + run.length())));
+    List<ByteSource> parts = new ArrayList<>();
+    int jsonBytes = batch.itemsOffset() - HEADER_BYTES - FIELD_PREFIX_BYTES;
+    parts.add(ByteSources.wrapBytes(encodeManifest(manifest, jsonBytes)));
+    long offset = 0;
+    for (Range<Long> range : keptRanges.asRanges()) {
+      if (range.lowerEndpoint() > offset) {
+        long zeroCount = range.lowerEndpoint() - offset - FIELD_PREFIX_BYTES;
+        parts.add(ByteSources.wrapBytes(encodePaddedPrefix(PADDING_FIELD, zeroCount)));
+        parts.add(
+            ByteSources.createSource(
+                zeroCount, (_, length) -> UnsafeByteOperations.unsafeWrap(new byte[length])));
       }
-      if (runIds.contains(run.runId())) {
-        encodePaddedField(PADDING_FIELD, new byte[run.length() - FIELD_PREFIX_BYTES])
-            .asReadOnlyByteBuffer()
-            .get(bytes, manifestEnd + run.offset(), run.length());
-      }
+      parts.add(itemReader.apply(range));
+      offset = range.upperEndpoint();
     }
-    return UnsafeByteOperations.unsafeWrap(bytes);
+    return ByteSource.concat(parts);
   }
 
   static int computeChecksum(ByteString bytes) {
@@ -144,7 +152,7 @@ final class BatchFormat {
   }
 
   /** Returns the values of a message that has only length-delimited fields, without a copy. */
-  private static List<ByteString> readFields(ByteString message) throws IOException {
+  static List<ByteString> readFields(ByteString message) throws IOException {
     List<ByteString> values = new ArrayList<>();
     CodedInputStream input = message.newCodedInput();
     while (input.readTag() != 0) {
@@ -156,19 +164,20 @@ final class BatchFormat {
     return values;
   }
 
-  private static ByteString encodeField(int fieldNumber, ByteString value) {
+  private static ByteSource encodeField(int fieldNumber, ByteSource value) {
+    long length = value.sizeIfKnown().get();
     int tagBytes = CodedOutputStream.computeTagSize(fieldNumber);
-    int lengthBytes = CodedOutputStream.computeUInt32SizeNoTag(value.size());
-    return encodePrefix(fieldNumber, tagBytes, value.size(), lengthBytes).concat(value);
+    int lengthBytes = CodedOutputStream.computeUInt64SizeNoTag(length);
+    return ByteSource.concat(
+        ByteSources.wrapBytes(encodePrefix(fieldNumber, tagBytes, length, lengthBytes)), value);
   }
 
-  private static ByteString encodePaddedField(int fieldNumber, byte[] value) {
-    return encodePrefix(fieldNumber, 2, value.length, FIELD_PREFIX_BYTES - 2)
-        .concat(UnsafeByteOperations.unsafeWrap(value));
+  private static ByteString encodePaddedPrefix(int fieldNumber, long length) {
+    return encodePrefix(fieldNumber, 2, length, FIELD_PREFIX_BYTES - 2);
   }
 
   private static ByteString encodePrefix(
-      int fieldNumber, int tagBytes, int length, int lengthBytes) {
+      int fieldNumber, int tagBytes, long length, int lengthBytes) {
     ByteBuffer prefix = ByteBuffer.allocate(tagBytes + lengthBytes);
     putVarint(prefix, fieldNumber << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED, tagBytes);
     putVarint(prefix, length, lengthBytes);
@@ -176,7 +185,7 @@ final class BatchFormat {
   }
 
   /** Unlike protobuf's encoder, it can use more bytes than {@code value} needs. */
-  private static void putVarint(ByteBuffer buffer, int value, int byteCount) {
+  private static void putVarint(ByteBuffer buffer, long value, int byteCount) {
     for (int index = 0; index < byteCount; index++) {
       int continuation = index < byteCount - 1 ? 0x80 : 0;
       buffer.put((byte) (((value >>> (7 * index)) & 0x7f) | continuation));

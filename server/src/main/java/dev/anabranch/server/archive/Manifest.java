@@ -32,8 +32,8 @@ public record Manifest(
       long startTimeMillis,
       long closeTimeMillis,
       long historyLength,
-      int offset,
-      int length,
+      long offset,
+      long length,
       int checksum) {
 
     public WorkflowExecutionInfo buildExecutionInfo() {

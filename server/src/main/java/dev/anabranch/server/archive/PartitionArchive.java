@@ -15,8 +15,7 @@ public final class PartitionArchive {
   private static final int MAX_PARALLEL_READ_COUNT = 16;
 
   private final ObjectStores stores;
-  private final String url;
-  private final String namespaceId;
+  private final ArchiveAddress address;
   private final int partitionIndex;
   private final Counter damageCounter;
 
@@ -24,33 +23,40 @@ public final class PartitionArchive {
   public record Candidates(List<Long> batchNumbers, long batchCount) {}
 
   PartitionArchive(
-      ObjectStores stores,
-      String url,
-      String namespaceId,
-      int partitionIndex,
-      Counter damageCounter) {
+      ObjectStores stores, ArchiveAddress address, int partitionIndex, Counter damageCounter) {
     this.stores = stores;
-    this.url = url;
-    this.namespaceId = namespaceId;
+    this.address = address;
     this.partitionIndex = partitionIndex;
     this.damageCounter = damageCounter;
+  }
+
+  public ArchiveAddress getAddress() {
+    return address;
+  }
+
+  public int getPartitionIndex() {
+    return partitionIndex;
   }
 
   /** Runs the blocking {@code task}. The future completes on its thread. */
   public <T> CompletableFuture<T> runTask(BiFunction<BatchLog, BatchIndex, T> task) {
     return stores.callStore(
-        ObjectStoreUrl.parseUrl(url),
+        ObjectStoreUrl.parseUrl(address.url()),
         store -> {
-          BatchLog log = new BatchLog(store, namespaceId, partitionIndex, damageCounter);
+          BatchLog log = new BatchLog(store, address, partitionIndex, damageCounter);
           return task.apply(
-              log, new BatchIndex(store, namespaceId + "/index/" + partitionIndex, log));
+              log, new BatchIndex(store, address.namespaceId() + "/index/" + partitionIndex, log));
         });
   }
 
-  /** An empty {@code runId} selects all runs of the workflow. */
-  public CompletableFuture<Candidates> findCandidates(String workflowId, String runId) {
+  /**
+   * An empty {@code runId} selects all runs of the workflow. {@code knownCount} batches are known
+   * to have existed.
+   */
+  public CompletableFuture<Candidates> findCandidates(
+      String workflowId, String runId, long knownCount) {
     long hash = BatchIndex.hashKey(workflowId, runId);
-    return runTask((log, _) -> log.countBatches())
+    return runTask((log, _) -> log.countBatches(knownCount))
         .thenCompose(
             batchCount ->
                 searchBlocks(IndexBlock.listBlocks(batchCount), hash)

@@ -53,6 +53,7 @@ final class SettingsEditor {
     if (update.hasArchiveUrl()) {
       String url = update.getArchiveUrl();
       updated.setArchiveUrl(url.isEmpty() ? "" : ObjectStoreUrl.parseUrl(url).toString());
+      updated.setArchiveId(url.isEmpty() ? "" : update.getArchiveId());
     }
     applyFailoverUpdate(updated, update);
     if (update.hasSalvageByInputActivityTypes()) {

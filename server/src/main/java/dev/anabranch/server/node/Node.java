@@ -39,6 +39,7 @@ import dev.anabranch.server.api.visibility.ChainLister;
 import dev.anabranch.server.api.visibility.PinnedRunFinder;
 import dev.anabranch.server.api.visibility.VisibilityCalls;
 import dev.anabranch.server.archive.Archives;
+import dev.anabranch.server.archive.SpoolDirectory;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.leader.orphan.AncestorCheck;
@@ -155,9 +156,11 @@ public final class Node implements AutoCloseable {
         archives);
   }
 
-  private static Archives createArchives(NodeConfig config, NodeEnvironment environment) {
+  private static Archives createArchives(NodeConfig config, NodeEnvironment environment)
+      throws IOException {
     return new Archives(
         environment.objectStores(),
+        SpoolDirectory.openDirectory(environment.disk()),
         environment.runtime().getClock(),
         environment.runtime().getMeterRegistry(),
         config.archive().interval(),
@@ -189,7 +192,7 @@ public final class Node implements AutoCloseable {
     new AdminModule(
             runtime, membership, failover, workflowApi.getMatcher(), archives, config.deployment())
         .registerCalls(api);
-    ArchiveModule.registerCalls(api, runtime, membership.getTopology(), failover, archives);
+    ArchiveModule.registerCalls(api, runtime, membership, failover, archives);
     new NodeApi(membership).registerHandlers(api);
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.objectstore;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.BufferedOutputStream;
@@ -18,7 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public boolean createObject(String key, ByteString content) {
+  public boolean createObject(String key, ByteSource content) {
     Path target = resolveKey(key);
     try {
       Files.createDirectories(target.getParent());
@@ -70,14 +71,13 @@ final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public synchronized boolean updateObject(String key, UnaryOperator<ByteString> edit) {
+  public synchronized boolean updateObject(String key, Supplier<ByteSource> edit) {
     Path target = resolveKey(key);
     try (FileChannel lockFile =
             FileChannel.open(
                 root.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         FileLock _ = lockFile.lock()) {
-      ByteString content = edit.apply(UnsafeByteOperations.unsafeWrap(Files.readAllBytes(target)));
-      Files.move(writeTemporaryFile(target, content), target, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(writeTemporaryFile(target, edit.get()), target, StandardCopyOption.ATOMIC_MOVE);
       syncDirectories(target);
       deleteTemporaryFiles(target);
       return true;
@@ -119,15 +119,15 @@ final class DirectoryObjectStore implements ObjectStore {
     }
   }
 
-  private static Path writeTemporaryFile(Path target, ByteString content) throws IOException {
+  private static Path writeTemporaryFile(Path target, ByteSource content) throws IOException {
     Path path = target.resolveSibling("." + target.getFileName() + "." + UUID.randomUUID());
     try (FileChannel file =
         FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       OutputStream output = new BufferedOutputStream(Channels.newOutputStream(file), 1 << 16);
-      content.writeTo(output);
+      content.copyTo(output);
       output.flush();
       file.force(true);
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException failure) {
       Files.deleteIfExists(path);
       throw failure;
     }

@@ -1,8 +1,9 @@
 package dev.anabranch.server.objectstore;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,17 @@ public interface ObjectStore {
   /**
    * Durably stores a new object. Returns false if {@code key} exists, which this call can cause.
    */
-  boolean createObject(String key, ByteString content);
+  boolean createObject(String key, ByteSource content);
 
-  /** Replaces an object with the result of {@code edit}. Returns false if it changed meanwhile. */
-  boolean updateObject(String key, UnaryOperator<ByteString> edit);
+  default boolean createObject(String key, ByteString content) {
+    return createObject(key, ByteSources.wrapBytes(content));
+  }
+
+  /**
+   * Replaces an object with the result of {@code edit}. Both can read the object. Returns false if
+   * it has changed since the call of {@code edit}.
+   */
+  boolean updateObject(String key, Supplier<ByteSource> edit);
 
   /** Returns the names of the objects and directories in {@code directory}, in any order. */
   List<String> listNames(String directory);

@@ -10,20 +10,18 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** The S3 client of a node. */
 final class S3Connection {
+  static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
 
   private final S3Client client;
 
@@ -58,9 +56,6 @@ final class S3Connection {
     if (!Files.isReadable(file)) {
       throw Errors.createFailedPrecondition("Cannot read s3.credentials-file %s.", file);
     }
-    return ProfileCredentialsProvider.builder()
-        .profileFile(ProfileFileSupplier.reloadWhenModified(file, ProfileFile.Type.CREDENTIALS))
-        .profileName("default")
-        .build();
+    return new CredentialsFile(file);
   }
 }

@@ -1,14 +1,22 @@
 package dev.anabranch.server.objectstore;
 
+import com.google.common.io.ByteSource;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.anabranch.protocol.ApiException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -22,6 +30,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3ObjectStore implements ObjectStore {
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int MIN_UPLOAD_BYTES_PER_SECOND = 32 << 10;
 
   private final S3Client client;
   private final ObjectStoreUrl url;
@@ -54,22 +63,20 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public boolean createObject(String key, ByteString content) {
+  public boolean createObject(String key, ByteSource content) {
     return putObject(key, PutObjectRequest.builder().ifNoneMatch("*"), content);
   }
 
   @Override
-  public boolean updateObject(String key, UnaryOperator<ByteString> edit) {
-    ResponseBytes<GetObjectResponse> object;
+  public boolean updateObject(String key, Supplier<ByteSource> edit) {
+    String entityTag;
     try {
-      object = client.getObjectAsBytes(createRead(key).build());
+      var request = createRead(key).range("bytes=0-0").build();
+      entityTag = requireField(client.getObjectAsBytes(request).response().eTag(), "ETag");
     } catch (RuntimeException failure) {
       throw translateFailure("read", key, failure);
     }
-    return putObject(
-        key,
-        PutObjectRequest.builder().ifMatch(object.response().eTag()),
-        edit.apply(getContent(object)));
+    return putObject(key, PutObjectRequest.builder().ifMatch(entityTag), edit.get());
   }
 
   @Override
@@ -79,6 +86,7 @@ final class S3ObjectStore implements ObjectStore {
     List<String> keys = new ArrayList<>();
     try {
       for (ListObjectsV2Response page : client.listObjectsV2Paginator(request.build())) {
+        requireField(page.isTruncated(), "IsTruncated");
         page.contents().forEach(object -> keys.add(object.key()));
         page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
       }
@@ -92,14 +100,22 @@ final class S3ObjectStore implements ObjectStore {
     return GetObjectRequest.builder().bucket(url.bucket()).key(prefix + key);
   }
 
-  private boolean putObject(String key, PutObjectRequest.Builder request, ByteString content) {
+  private boolean putObject(String key, PutObjectRequest.Builder request, ByteSource content) {
     try {
+      long size = content.size();
+      Duration timeout = S3Connection.CALL_TIMEOUT.plusSeconds(size / MIN_UPLOAD_BYTES_PER_SECOND);
       client.putObject(
-          request.bucket(url.bucket()).key(prefix + key).build(),
+          request
+              .bucket(url.bucket())
+              .key(prefix + key)
+              .overrideConfiguration(overrides -> overrides.apiCallTimeout(timeout))
+              .build(),
           RequestBody.fromContentProvider(
-              content::newInput, content.size(), "application/octet-stream"));
+              ContentStreamProvider.fromInputStreamSupplier(() -> openStream(content)),
+              size,
+              "application/octet-stream"));
       return true;
-    } catch (RuntimeException failure) {
+    } catch (IOException | RuntimeException failure) {
       if (hasStatus(failure, PRECONDITION_FAILED)) {
         return false;
       }
@@ -107,15 +123,35 @@ final class S3ObjectStore implements ObjectStore {
     }
   }
 
+  private static InputStream openStream(ByteSource content) {
+    try {
+      return content.openStream();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   private static ByteString getContent(ResponseBytes<GetObjectResponse> object) {
+    if (object.asByteArrayUnsafe().length == 0) {
+      requireField(object.response().contentLength(), "Content-Length");
+    }
     return UnsafeByteOperations.unsafeWrap(object.asByteArrayUnsafe());
   }
 
-  private static boolean hasStatus(RuntimeException failure, int statusCode) {
+  /** The HTTP client takes a connection that closes within the headers for an empty response. */
+  @CanIgnoreReturnValue
+  private static <T> T requireField(@Nullable T value, String name) {
+    if (value == null) {
+      throw SdkClientException.create("the response is incomplete: it lacks " + name);
+    }
+    return value;
+  }
+
+  private static boolean hasStatus(Exception failure, int statusCode) {
     return failure instanceof S3Exception response && response.statusCode() == statusCode;
   }
 
-  private ApiException translateFailure(String operation, String key, RuntimeException failure) {
+  private ApiException translateFailure(String operation, String key, Exception failure) {
     return url.createStoreError(operation, key, String.valueOf(failure.getMessage()));
   }
 }

@@ -1,16 +1,19 @@
 package dev.anabranch.simulator.scenario;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.objectstore.ObjectStore;
 import dev.anabranch.server.objectstore.ObjectStoreUrl;
 import dev.anabranch.server.objectstore.ObjectStores;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One object store for all machines. Its calls take up to 50 ms, and can fail. */
@@ -22,6 +25,7 @@ public final class VirtualObjectStore {
   private boolean losesWriteReplies;
   private Duration extraDelay = Duration.ZERO;
   private long callCount;
+  private int maxReadBytes;
 
   /** Returns the modifiable objects, by URL. */
   public NavigableMap<String, ByteString> getObjects() {
@@ -30,6 +34,11 @@ public final class VirtualObjectStore {
 
   public long getCallCount() {
     return callCount;
+  }
+
+  /** Returns the greatest length of a ranged read. */
+  public int getMaxReadBytes() {
+    return maxReadBytes;
   }
 
   public void setReachable(boolean isReachable) {
@@ -84,6 +93,7 @@ public final class VirtualObjectStore {
 
     @Override
     public @Nullable ByteString readRange(String key, long offset, int length) {
+      maxReadBytes = Math.max(maxReadBytes, length);
       ByteString object = objectsByUrl.get(beginCall("read", key));
       return object == null
           ? null
@@ -93,8 +103,14 @@ public final class VirtualObjectStore {
     }
 
     @Override
-    public boolean createObject(String key, ByteString content) {
-      boolean isCreated = objectsByUrl.putIfAbsent(beginCall("write", key), content) == null;
+    public @Nullable ByteString readObject(String key) {
+      return objectsByUrl.get(beginCall("read", key));
+    }
+
+    @Override
+    public boolean createObject(String key, ByteSource content) {
+      boolean isCreated =
+          objectsByUrl.putIfAbsent(beginCall("write", key), readContent(key, content)) == null;
       if (losesWriteReplies) {
         throw url.createStoreError("write", key, "the reply has timed out");
       }
@@ -102,8 +118,8 @@ public final class VirtualObjectStore {
     }
 
     @Override
-    public boolean updateObject(String key, UnaryOperator<ByteString> edit) {
-      objectsByUrl.computeIfPresent(beginCall("write", key), (_, object) -> edit.apply(object));
+    public boolean updateObject(String key, Supplier<ByteSource> edit) {
+      objectsByUrl.replace(beginCall("write", key), readContent(key, edit.get()));
       return true;
     }
 
@@ -114,6 +130,14 @@ public final class VirtualObjectStore {
           .map(objectUrl -> objectUrl.substring(start.length()).replaceFirst("/.*", ""))
           .distinct()
           .toList();
+    }
+
+    private ByteString readContent(String key, ByteSource content) {
+      try {
+        return UnsafeByteOperations.unsafeWrap(content.read());
+      } catch (IOException failure) {
+        throw url.createStoreError("write", key, failure.toString());
+      }
     }
 
     private String beginCall(String operation, String key) {

@@ -15,7 +15,6 @@ import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +42,7 @@ class ArchiveCallsTest extends ArchiveFixture {
       assertThat(site.getClient().describeRun(WORKFLOW_ID, runId)).isEqualTo(description);
       assertThat(site.getClient().getHistory(WORKFLOW_ID, runId)).isEqualTo(events);
     }
-    assertThat(readReverse(runId)).isEqualTo(events.reversed());
+    assertThat(readReverse(west, WORKFLOW_ID, runId, 4)).isEqualTo(events.reversed());
     var request =
         createHistoryRequest(runId)
             .setWaitNewEvent(true)
@@ -203,24 +202,5 @@ class ArchiveCallsTest extends ArchiveFixture {
       GetWorkflowExecutionHistoryRequest.Builder request) {
     return east.getClient()
         .call(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request.build());
-  }
-
-  private List<HistoryEvent> readReverse(String runId) {
-    List<HistoryEvent> events = new ArrayList<>();
-    var request =
-        GetWorkflowExecutionHistoryReverseRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setExecution(RequestFactory.createExecution(WORKFLOW_ID, runId))
-            .setMaximumPageSize(4);
-    do {
-      var page =
-          west.getClient()
-              .call(
-                  WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(),
-                  request.build());
-      events.addAll(page.getHistory().getEventsList());
-      request.setNextPageToken(page.getNextPageToken());
-    } while (!request.getNextPageToken().isEmpty());
-    return events;
   }
 }

@@ -10,11 +10,14 @@ import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.objectstore.ObjectStore;
 import dev.anabranch.server.objectstore.ObjectStoreUrl;
 import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.scenario.VirtualObjectStore;
 import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.ListArchivedWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -123,5 +126,25 @@ abstract class ArchiveFixture extends ThreeSiteFixture {
                 .setRunId(runId)
                 .build())
         .getRunIdsList();
+  }
+
+  static List<HistoryEvent> readReverse(
+      SimulatedSite site, String workflowId, String runId, int pageSize) {
+    List<HistoryEvent> events = new ArrayList<>();
+    var request =
+        GetWorkflowExecutionHistoryReverseRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setExecution(RequestFactory.createExecution(workflowId, runId))
+            .setMaximumPageSize(pageSize);
+    do {
+      var page =
+          site.getClient()
+              .call(
+                  WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(),
+                  request.build());
+      events.addAll(page.getHistory().getEventsList());
+      request.setNextPageToken(page.getNextPageToken());
+    } while (!request.getNextPageToken().isEmpty());
+    return events;
   }
 }

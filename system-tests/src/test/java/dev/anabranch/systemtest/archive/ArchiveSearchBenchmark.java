@@ -3,8 +3,9 @@ package dev.anabranch.systemtest.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
-import dev.anabranch.server.archive.ArchivedRun;
+import com.google.protobuf.ByteString;
 import dev.anabranch.server.archive.BatchLog;
+import dev.anabranch.server.archive.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
@@ -44,18 +45,18 @@ class ArchiveSearchBenchmark {
   private static long timeSearch(SyntheticArchive synthetic, long runIndex) {
     Stopwatch search = Stopwatch.createStarted();
     long number = synthetic.findBatches(runIndex).getFirst();
-    ArchivedRun run =
+    ByteString description =
         synthetic
             .archive
             .runTask(
                 (log, _) -> {
                   BatchLog.Batch batch = log.readBatch(number);
-                  return log.readRun(
-                      batch, batch.manifest().runs().get((int) (runIndex % RUNS_PER_BATCH)));
+                  Manifest.Run run = batch.manifest().runs().get((int) (runIndex % RUNS_PER_BATCH));
+                  return log.readSegment(batch, run, log.scanRun(batch, run).description())
+                      .getFirst();
                 })
             .join();
-    assertThat(run.description().getWorkflowExecutionInfo().getExecution().getRunId())
-        .isEqualTo(SyntheticArchive.getRunId(runIndex));
+    assertThat(description.toStringUtf8()).contains(SyntheticArchive.getRunId(runIndex));
     return search.elapsed().toMillis();
   }
 }

@@ -1,9 +1,11 @@
 package dev.anabranch.systemtest.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.server.objectstore.ByteSources;
 import dev.anabranch.server.objectstore.ObjectStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +35,13 @@ final class ObjectStoreContract {
       assertThat(store.readObject(key)).isEqualTo(toBytes("w" + winners.getFirst()));
     }
     List<Integer> updaters =
-        runWriters(_ -> store.updateObject("a/d", content -> content.concat(toBytes("+"))));
+        runWriters(
+            _ ->
+                store.updateObject(
+                    "a/d",
+                    () ->
+                        ByteSources.wrapBytes(
+                            requireNonNull(store.readObject("a/d")).concat(toBytes("+")))));
     assertThat(updaters).isNotEmpty();
     assertThat(store.readObject("a/d")).isEqualTo(toBytes("d" + "+".repeat(updaters.size())));
     assertThat(store.listNames("race")).hasSize(3);

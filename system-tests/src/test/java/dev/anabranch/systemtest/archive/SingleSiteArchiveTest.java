@@ -70,6 +70,17 @@ class SingleSiteArchiveTest {
     assertThat(events.equals(client.getHistory("large", largeRunId)))
         .as("equal histories")
         .isTrue();
+    assertThat(events.equals(feed.runs.get(1).events())).as("equal feed").isTrue();
+    assertThat(events.reversed().equals(ArchiveFixture.readReverse(site, "large", largeRunId, 0)))
+        .as("equal reverse histories")
+        .isTrue();
+    assertThat(ArchiveFixture.removeRuns(site, "large", "")).containsExactly(largeRunId);
+    assertThat(enableArchive().readNewBatches().listRunIds())
+        .containsExactly(firstRunId, lastRunId);
+    assertThat(scenario.getObjectStore().getMaxReadBytes()).isLessThanOrEqualTo(2 << 20);
+    assertThat(site.getNodes())
+        .flatMap(node -> node.getMachine().getDisk().getFilePaths())
+        .noneMatch(path -> path.contains("spool"));
   }
 
   private Feed enableArchive() {

@@ -2,8 +2,10 @@ package dev.anabranch.systemtest.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.runtime.SystemClock;
+import dev.anabranch.cluster.storage.FileDisk;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -11,11 +13,16 @@ import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.archive.BatchBuilder;
 import dev.anabranch.server.archive.PartitionArchive;
+import dev.anabranch.server.archive.SpoolDirectory;
+import dev.anabranch.server.objectstore.ObjectStoreUrl;
 import dev.anabranch.server.objectstore.ObjectStores;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -30,9 +37,19 @@ final class SyntheticArchive {
             .setId("id")
             .setSettings(NamespaceSettings.newBuilder().setArchiveUrl(url))
             .build();
-    archive =
-        new Archives(stores, new SystemClock(), new SimpleMeterRegistry(), Duration.ofMinutes(1), 1)
-            .getArchive(namespace, 0);
+    Archives archives =
+        new Archives(
+            stores,
+            openSpoolDirectory(),
+            new SystemClock(),
+            new SimpleMeterRegistry(),
+            Duration.ofMinutes(1),
+            1);
+    archives
+        .openArchive(
+            namespace.toBuilder().clearSettings().build(), ObjectStoreUrl.parseUrl(url), "")
+        .join();
+    archive = archives.getArchive(namespace, 0);
   }
 
   static String getWorkflowId(long runIndex) {
@@ -53,7 +70,7 @@ final class SyntheticArchive {
           .setCloseTime(Timestamps.fromMillis(index));
       History history =
           History.newBuilder().addEvents(HistoryEvent.newBuilder().setEventId(1)).build();
-      batch.addRun(description.build(), history.toByteString(), TransitionIds.NONE);
+      batch.addRun(description.build(), ByteSource.wrap(history.toByteArray()), TransitionIds.NONE);
     }
     assertThat(archive.runTask((log, _) -> log.appendBatch(number, batch)).join()).isNotNull();
   }
@@ -70,8 +87,17 @@ final class SyntheticArchive {
 
   List<Long> findBatches(long runIndex) {
     return archive
-        .findCandidates(getWorkflowId(runIndex), getRunId(runIndex))
+        .findCandidates(getWorkflowId(runIndex), getRunId(runIndex), 0)
         .join()
         .batchNumbers();
+  }
+
+  /** Nothing is written to it. */
+  private static SpoolDirectory openSpoolDirectory() {
+    try {
+      return SpoolDirectory.openDirectory(FileDisk.openReadOnly(Path.of("target")));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }

@@ -97,7 +97,9 @@ final class NamespaceOperations {
             .setActiveSite(request.getActiveSite().isEmpty() ? localSite : request.getActiveSite())
             .addAllSites(request.getSitesList())
             .setSettings(requireSupportedSettings(request.getSettings()));
-    return checkArchive(namespaceId, request.getSettings())
+    return openArchive(
+            NamespaceRecord.newBuilder().setId(namespaceId).build(), request.getSettings())
+        .thenAccept(command.getSettingsBuilder()::setArchiveId)
         .thenCompose(
             _ ->
                 changeNamespace(
@@ -128,7 +130,8 @@ final class NamespaceOperations {
             .setNamespaceId(namespace.getId())
             .setSettings(requireSupportedSettings(settings))
             .addAllSites(sites);
-    return checkArchive(namespace.getId(), settings)
+    return openArchive(namespace, settings)
+        .thenAccept(command.getSettingsBuilder()::setArchiveId)
         .thenCompose(
             _ ->
                 changeNamespace(
@@ -137,16 +140,24 @@ final class NamespaceOperations {
                     context));
   }
 
-  private CompletableFuture<Void> checkArchive(String namespaceId, SettingsUpdate settings) {
+  /** Completes with the ID of the archive that {@code settings} selects, or an empty one. */
+  private CompletableFuture<String> openArchive(
+      NamespaceRecord namespace, SettingsUpdate settings) {
     if (settings.getArchiveUrl().isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture("");
     }
     if (directory.getFormatVersion() < FormatVersions.VERSION_4) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
           "The setting archive needs format version 4. Upgrade all sites first.");
     }
-    return archives.checkStore(ObjectStoreUrl.parseUrl(settings.getArchiveUrl()), namespaceId);
+    String newId =
+        directory.getFormatVersion() < FormatVersions.VERSION_5
+            ? ""
+            : NamespaceEditor.createNamespaceId(random);
+    return archives
+        .openArchive(namespace, ObjectStoreUrl.parseUrl(settings.getArchiveUrl()), newId)
+        .thenApply(archiveId -> newId.isEmpty() ? "" : archiveId);
   }
 
   /** Refuses a setting that a site of an earlier release would ignore. */

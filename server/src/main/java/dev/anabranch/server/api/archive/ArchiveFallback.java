@@ -2,17 +2,14 @@ package dev.anabranch.server.api.archive;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Ticker;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import com.google.rpc.Code;
-import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.partition.HistoryPageToken;
+import dev.anabranch.server.api.archive.ArchiveReader.RunPart;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.ApiHandler;
 import dev.anabranch.server.api.frontend.CallContext;
@@ -36,7 +33,6 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequ
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,37 +44,12 @@ import java.util.function.Function;
  * does not store. Schedules and batch operations never wait for the archive. Thread-safe.
  */
 final class ArchiveFallback {
-  // With one event of the maximum size, a page stays below gRPC's limit of 4 MB.
-  private static final int MAX_PAGE_BYTES = 2 << 20;
-  private static final long MAX_CACHED_BYTES = 64 << 20;
-  private static final Duration CACHE_TIME = Duration.ofSeconds(30);
-
   private final NamespaceDirectory directory;
   private final ArchiveReader reader;
-  // Only the later pages of a history use it, so a new read never finds a removed run.
-  private final Cache<RunKey, ArchivedRun> pagedRuns;
 
-  private record RunKey(String namespaceId, String workflowId, String runId) {}
-
-  ArchiveFallback(NamespaceDirectory directory, ArchiveReader reader, NodeClock clock) {
+  ArchiveFallback(NamespaceDirectory directory, ArchiveReader reader) {
     this.directory = directory;
     this.reader = reader;
-    Ticker ticker =
-        new Ticker() {
-          @Override
-          public long read() {
-            return clock.getMonotonicNanos();
-          }
-        };
-    pagedRuns =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .ticker(ticker)
-            .expireAfterWrite(CACHE_TIME)
-            .maximumWeight(MAX_CACHED_BYTES)
-            .<RunKey, ArchivedRun>weigher(
-                (_, run) -> run.events().stream().mapToInt(ByteString::size).sum())
-            .build();
   }
 
   void registerCalls(ApiDispatcher api) {
@@ -130,8 +101,15 @@ final class ArchiveFallback {
       DescribeWorkflowExecutionRequest request, CallContext context) {
     WorkflowExecution execution = request.getExecution();
     return readRun(
-            request.getNamespace(), execution.getWorkflowId(), execution.getRunId(), false, context)
-        .thenApply(run -> run.map(ArchivedRun::description));
+            request.getNamespace(),
+            execution.getWorkflowId(),
+            execution.getRunId(),
+            ArchivedRun::description,
+            context)
+        .thenApply(
+            found ->
+                found.map(
+                    part -> parseLastField(DescribeWorkflowExecutionResponse.parser(), part)));
   }
 
   private CompletableFuture<Optional<GetWorkflowExecutionHistoryResponse>> readHistory(
@@ -144,31 +122,26 @@ final class ArchiveFallback {
       return completedFuture(Optional.empty());
     }
     String workflowId = request.getExecution().getWorkflowId();
+    long eventId = isCloseEventRequest(request) ? Long.MAX_VALUE : getFirstEventId(token);
     return readRun(
             request.getNamespace(),
             workflowId,
             token.getRunId(),
-            token.getNextEventId() > 1,
+            run -> run.findSegment(eventId),
             context)
-        .thenApply(found -> found.map(run -> createResponse(run, request, token, context)));
+        .thenApply(found -> found.map(part -> createResponse(part, request, token, context)));
   }
 
   private static GetWorkflowExecutionHistoryResponse createResponse(
-      ArchivedRun run,
+      RunPart part,
       GetWorkflowExecutionHistoryRequest request,
       HistoryPageToken token,
       CallContext context) {
-    if (request.getHistoryEventFilterType()
-        != HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT) {
-      HistoryPage page = createPage(run, token, request.getMaximumPageSize());
+    if (!isCloseEventRequest(request)) {
+      HistoryPage page = createPage(part, token, request.getMaximumPageSize());
       return page.buildResponse().toBuilder().setArchived(true).build();
     }
-    HistoryEvent closeEvent;
-    try {
-      closeEvent = HistoryEvent.parseFrom(run.events().getLast());
-    } catch (InvalidProtocolBufferException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    HistoryEvent closeEvent = parseLastField(HistoryEvent.parser(), part);
     var response =
         GetWorkflowExecutionHistoryResponse.newBuilder()
             .setHistory(History.newBuilder().addEvents(closeEvent))
@@ -189,12 +162,12 @@ final class ArchiveFallback {
             request.getNamespace(),
             workflowId,
             token.getRunId(),
-            token.getNextEventId() > 0,
+            run -> run.findSegment(getFirstEventId(token)),
             context)
         .thenApply(
             found ->
                 found
-                    .map(run -> createPage(run, token, request.getMaximumPageSize()))
+                    .map(part -> createPage(part, token, request.getMaximumPageSize()))
                     .map(
                         page ->
                             GetWorkflowExecutionHistoryReverseResponse.newBuilder()
@@ -206,52 +179,55 @@ final class ArchiveFallback {
                                 .build()));
   }
 
-  private static HistoryPage createPage(ArchivedRun run, HistoryPageToken token, int maxSize) {
-    int pageSize =
-        maxSize <= 0 ? HistoryPage.MAX_PAGE_SIZE : Math.min(maxSize, HistoryPage.MAX_PAGE_SIZE);
-    int eventCount = run.events().size();
-    long eventId = token.getNextEventId() == 0 ? eventCount : token.getNextEventId();
-    List<ByteString> events = new ArrayList<>();
-    long byteCount = 0;
-    while (eventId >= 1 && eventId <= eventCount) {
-      ByteString event = run.events().get((int) eventId - 1);
-      byteCount += event.size();
-      if (events.size() == pageSize || (byteCount > MAX_PAGE_BYTES && !events.isEmpty())) {
-        // A site that still stores the run can continue from this token.
-        HistoryPageToken.Builder nextToken =
-            HistoryTokens.createToken(token.getRunId(), token.getReverse()).setNextEventId(eventId);
-        return new HistoryPage(
-            EncodedEvents.copyEvents(events).bytes(), nextToken.build().toByteString());
-      }
-      events.add(event);
-      eventId += token.getReverse() ? -1 : 1;
-    }
-    return new HistoryPage(EncodedEvents.copyEvents(events).bytes(), ByteString.EMPTY);
+  private static boolean isCloseEventRequest(GetWorkflowExecutionHistoryRequest request) {
+    return request.getHistoryEventFilterType()
+        == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
   }
 
-  private CompletableFuture<Optional<ArchivedRun>> readRun(
+  /** The first page of a reverse read starts at the last event. */
+  private static long getFirstEventId(HistoryPageToken token) {
+    return token.getNextEventId() == 0 ? Long.MAX_VALUE : token.getNextEventId();
+  }
+
+  private static <M> M parseLastField(Parser<M> parser, RunPart part) {
+    try {
+      return parser.parseFrom(part.fields().getLast());
+    } catch (InvalidProtocolBufferException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** A page ends with its segment at the latest. */
+  private static HistoryPage createPage(RunPart part, HistoryPageToken token, int maxSize) {
+    int pageSize =
+        maxSize <= 0 ? HistoryPage.MAX_PAGE_SIZE : Math.min(maxSize, HistoryPage.MAX_PAGE_SIZE);
+    long firstEventId = part.segment().firstEventId();
+    long lastEventId = firstEventId + part.fields().size() - 1;
+    long eventId = token.getNextEventId() == 0 ? lastEventId : token.getNextEventId();
+    List<ByteString> events = new ArrayList<>();
+    while (eventId >= firstEventId && eventId <= lastEventId && events.size() < pageSize) {
+      events.add(part.fields().get((int) (eventId - firstEventId)));
+      eventId += token.getReverse() ? -1 : 1;
+    }
+    if (eventId < 1 || (eventId > lastEventId && part.isLast())) {
+      return new HistoryPage(EncodedEvents.copyEvents(events).bytes(), ByteString.EMPTY);
+    }
+    // A site that still stores the run can continue from this token.
+    HistoryPageToken.Builder nextToken =
+        HistoryTokens.createToken(token.getRunId(), token.getReverse()).setNextEventId(eventId);
+    return new HistoryPage(
+        EncodedEvents.copyEvents(events).bytes(), nextToken.build().toByteString());
+  }
+
+  private CompletableFuture<Optional<RunPart>> readRun(
       String namespaceName,
       String workflowId,
       String runId,
-      boolean isLaterPage,
+      Function<ArchivedRun, ArchivedRun.Segment> selector,
       CallContext context) {
-    if (runId.isEmpty()) {
-      return completedFuture(Optional.empty());
-    }
-    NamespaceRecord namespace = reader.resolveNamespace(namespaceName);
-    RunKey key = new RunKey(namespace.getId(), workflowId, runId);
-    ArchivedRun cachedRun = isLaterPage ? pagedRuns.getIfPresent(key) : null;
-    if (cachedRun != null) {
-      return completedFuture(Optional.of(cachedRun));
-    }
-    return reader
-        .readRun(namespace, workflowId, runId, context)
-        .thenApply(
-            run -> {
-              if (isLaterPage && run.isPresent()) {
-                pagedRuns.put(key, run.get());
-              }
-              return run;
-            });
+    return runId.isEmpty()
+        ? completedFuture(Optional.empty())
+        : reader.readRun(
+            reader.resolveNamespace(namespaceName), workflowId, runId, selector, context);
   }
 }

@@ -15,6 +15,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.api.visibility.ArchiveQuery;
 import dev.anabranch.server.archive.Archives;
+import dev.anabranch.server.archive.BatchIndex;
 import dev.anabranch.server.archive.BatchLog;
 import dev.anabranch.server.archive.Manifest;
 import dev.anabranch.server.archive.PartitionArchive;
@@ -109,8 +110,8 @@ final class ArchiveLister {
         return scanPartitions(start);
       }
       PartitionArchive archive = reader.getArchive(namespace, workflowId);
-      return archive
-          .findCandidates(workflowId, query.findRequiredValue(RunField.RUN_ID))
+      return reader
+          .findCandidates(archive, workflowId, query.findRequiredValue(RunField.RUN_ID))
           .thenCompose(
               candidates -> {
                 NavigableSet<Long> numbers = new TreeSet<>(candidates.batchNumbers());
@@ -147,20 +148,26 @@ final class ArchiveLister {
     }
 
     private CompletableFuture<PartitionPage> scanPartition(ArchivePageToken start) {
+      PartitionArchive archive = archives.getArchive(namespace, start.getPartitionIndex());
+      return reader
+          .fetchKnownCount(archive)
+          .thenCompose(
+              knownCount ->
+                  archive.runTask(
+                      (log, index) ->
+                          scanBatches(log, index, start, log.countBatches(knownCount))));
+    }
+
+    private PartitionPage scanBatches(
+        BatchLog log, BatchIndex index, ArchivePageToken start, long endNumber) {
       Range<Long> closeMillis = query.getCloseMillis();
-      return archives
-          .getArchive(namespace, start.getPartitionIndex())
-          .runTask(
-              (log, index) -> {
-                long endNumber = log.countBatches();
-                return readBatches(
-                    log,
-                    start,
-                    number -> {
-                      long nextNumber = index.skipBatches(number, endNumber, closeMillis);
-                      return nextNumber < endNumber ? nextNumber : null;
-                    });
-              });
+      return readBatches(
+          log,
+          start,
+          number -> {
+            long nextNumber = index.skipBatches(number, endNumber, closeMillis);
+            return nextNumber < endNumber ? nextNumber : null;
+          });
     }
 
     /** {@code selector} returns the first batch from a number on that can have a match, or null. */

@@ -1,10 +1,12 @@
 package dev.anabranch.server.api.archive;
 
+import dev.anabranch.cluster.membership.Membership;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.job.ServerCalls;
+import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.multisite.failover.FailoverModule;
 import dev.anabranch.server.namespace.NamespaceDirectory;
@@ -18,12 +20,14 @@ public final class ArchiveModule {
   public static void registerCalls(
       ApiDispatcher api,
       NodeRuntime runtime,
-      Topology topology,
+      Membership membership,
       FailoverModule failover,
       Archives archives) {
     NamespaceDirectory directory = failover.getDirectory();
-    ArchiveReader reader = new ArchiveReader(runtime, topology, directory, archives);
-    new ArchiveFallback(directory, reader, runtime.getClock()).registerCalls(api);
+    Topology topology = membership.getTopology();
+    var extents = new ArchiveExtents(membership.getRouter(), directory);
+    ArchiveReader reader = new ArchiveReader(runtime, topology, directory, archives, extents);
+    new ArchiveFallback(directory, reader).registerCalls(api);
     api.register(
         WorkflowServiceGrpc.getListArchivedWorkflowExecutionsMethod(),
         new ArchiveLister(runtime, topology, reader, archives)::listRuns);

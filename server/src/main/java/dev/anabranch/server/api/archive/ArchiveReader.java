@@ -2,6 +2,9 @@ package dev.anabranch.server.api.archive;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
@@ -12,16 +15,19 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.api.frontend.CallContext;
+import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.ArchivedRun;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.archive.BatchLog;
 import dev.anabranch.server.archive.Manifest;
 import dev.anabranch.server.archive.PartitionArchive;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.objectstore.ByteSources;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Finds archived runs for clients, within bounds of memory and time. Thread-safe. */
@@ -29,18 +35,35 @@ final class ArchiveReader {
   private static final long MAX_RESERVED_BYTES = 64 << 20;
   private static final long BYTES_PER_SEARCH = 8 << 20;
   private static final int MAX_WAITING_READ_COUNT = 512;
+  private static final int MAX_CACHED_SCAN_COUNT = 1024;
 
   private final NodeRuntime runtime;
   private final Topology topology;
   private final NamespaceDirectory directory;
   private final Archives archives;
   private final MemoryBudget budget = new MemoryBudget(MAX_RESERVED_BYTES);
+  private final ArchiveExtents extents;
+  // A scan outlives the call that began it, so a retry can read a run whose scan exceeds a
+  // deadline.
+  private final Cache<ScanKey, CompletableFuture<ArchivedRun>> scans =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_SCAN_COUNT).build();
+
+  /** The result of a scan depends only on the bytes of the item. */
+  private record ScanKey(String namespaceId, String runId, long length, int checksum) {}
+
+  /** {@code fields} are the serialized events of {@code segment}, or the description. */
+  record RunPart(ArchivedRun.Segment segment, List<ByteString> fields, boolean isLast) {}
 
   /** An entry of the manifest of {@code batch}. */
   record Location(BatchLog.Batch batch, Manifest.Run run) {}
 
   ArchiveReader(
-      NodeRuntime runtime, Topology topology, NamespaceDirectory directory, Archives archives) {
+      NodeRuntime runtime,
+      Topology topology,
+      NamespaceDirectory directory,
+      Archives archives,
+      ArchiveExtents extents) {
+    this.extents = extents;
     this.runtime = runtime;
     this.topology = topology;
     this.directory = directory;
@@ -67,14 +90,40 @@ final class ArchiveReader {
     return archives.getArchive(namespace, getPartitionIndex(namespace, workflowId));
   }
 
-  /** Reads the newest copy of a run. */
-  CompletableFuture<Optional<ArchivedRun>> readRun(
-      NamespaceRecord namespace, String workflowId, String runId, CallContext context) {
+  /**
+   * Completes with the number of batches that {@code archive} is known to have had. A standby asks
+   * the active site too, which can have deleted the runs of a batch that the standby has not seen.
+   */
+  CompletableFuture<Long> fetchKnownCount(PartitionArchive archive) {
+    String localSite = topology.getLocalNode().site();
+    NamespaceRecord namespace = directory.findById(archive.getAddress().namespaceId());
+    List<String> otherSites =
+        namespace == null || namespace.getActiveSite().equals(localSite)
+            ? List.of()
+            : List.of(namespace.getActiveSite());
+    return extents
+        .fetchLocalCount(archive, localSite)
+        .thenCombine(extents.fetchMaxCount(archive, otherSites), Math::max);
+  }
+
+  /** An empty {@code runId} selects all runs of the workflow. */
+  CompletableFuture<PartitionArchive.Candidates> findCandidates(
+      PartitionArchive archive, String workflowId, String runId) {
+    return fetchKnownCount(archive)
+        .thenCompose(knownCount -> archive.findCandidates(workflowId, runId, knownCount));
+  }
+
+  /** Reads the segment that {@code selector} chooses of the newest copy of a run. */
+  CompletableFuture<Optional<RunPart>> readRun(
+      NamespaceRecord namespace,
+      String workflowId,
+      String runId,
+      Function<ArchivedRun, ArchivedRun.Segment> selector,
+      CallContext context) {
     PartitionArchive archive = getArchive(namespace, workflowId);
     Supplier<CompletableFuture<Optional<Location>>> search =
         () ->
-            archive
-                .findCandidates(workflowId, runId)
+            findCandidates(archive, workflowId, runId)
                 .thenCompose(
                     candidates ->
                         archive.runTask(
@@ -87,7 +136,7 @@ final class ArchiveReader {
                 location ->
                     location.isEmpty()
                         ? completedFuture(Optional.empty())
-                        : readLocation(archive, location.get(), context)));
+                        : readLocation(archive, location.get(), selector, context)));
   }
 
   /** Names the cause before the client's deadline passes, if the store does not answer. */
@@ -107,14 +156,52 @@ final class ArchiveReader {
     return result;
   }
 
-  private CompletableFuture<Optional<ArchivedRun>> readLocation(
-      PartitionArchive archive, Location location, CallContext context) {
-    return runWithMemory(
-        context,
-        2L * location.run().length(),
-        () ->
-            archive.runTask(
-                (log, _) -> Optional.of(log.readRun(location.batch(), location.run()))));
+  private CompletableFuture<Optional<RunPart>> readLocation(
+      PartitionArchive archive,
+      Location location,
+      Function<ArchivedRun, ArchivedRun.Segment> selector,
+      CallContext context) {
+    return scanRun(archive, location)
+        .thenCompose(
+            run -> {
+              ArchivedRun.Segment segment = selector.apply(run);
+              boolean isLast = segment.equals(run.history().getLast());
+              return runWithMemory(
+                  context,
+                  2L * segment.length(),
+                  () ->
+                      archive
+                          .runTask(
+                              (log, _) ->
+                                  log.readSegment(location.batch(), location.run(), segment))
+                          .thenApply(fields -> Optional.of(new RunPart(segment, fields, isLast))));
+            });
+  }
+
+  private CompletableFuture<ArchivedRun> scanRun(PartitionArchive archive, Location location) {
+    Manifest.Run run = location.run();
+    var key =
+        new ScanKey(archive.getAddress().namespaceId(), run.runId(), run.length(), run.checksum());
+    CompletableFuture<ArchivedRun> scan = new CompletableFuture<>();
+    CompletableFuture<ArchivedRun> earlierScan = scans.asMap().putIfAbsent(key, scan);
+    if (earlierScan != null) {
+      return earlierScan;
+    }
+    MemoryBudget.Reservation reservation =
+        budget.reserveBytes(2 * Math.min(run.length(), ByteSources.CHUNK_BYTES));
+    Futures.forwardResult(
+        reservation
+            .getGrant()
+            .thenCompose(_ -> archive.runTask((log, _) -> log.scanRun(location.batch(), run)))
+            .whenComplete(
+                (_, failure) -> {
+                  reservation.releaseBytes();
+                  if (failure != null) {
+                    scans.asMap().remove(key, scan);
+                  }
+                }),
+        scan);
+    return scan;
   }
 
   private <T> CompletableFuture<T> runWithMemory(

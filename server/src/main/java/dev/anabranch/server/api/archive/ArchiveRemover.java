@@ -82,8 +82,8 @@ final class ArchiveRemover {
       if (attemptCount == 0) {
         throw new ApiException(Code.UNAVAILABLE, "The archive has grown during every attempt.");
       }
-      return archive
-          .findCandidates(request.getWorkflowId(), request.getRunId())
+      return reader
+          .findCandidates(archive, request.getWorkflowId(), request.getRunId())
           .thenCompose(
               candidates ->
                   archive

@@ -3,7 +3,6 @@ package dev.anabranch.server.partition.retention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Range;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -11,6 +10,8 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.archive.ArchivePosition;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.BatchIndex;
 import dev.anabranch.server.archive.BatchLog;
 import dev.anabranch.server.archive.Manifest;
@@ -18,33 +19,28 @@ import dev.anabranch.server.archive.PartitionArchive;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WriteLease;
 import dev.anabranch.server.partition.store.PartitionTable;
-import dev.anabranch.server.partition.store.WorkflowKey;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the manifests of one partition's archive in order, and marks the rows of their runs. Each
- * batch's marks commit with the position after it. Confined to the session's loop.
+ * Reads the manifests of one partition's archive in order, and marks the rows of their runs. The
+ * position commits with each batch's marks or after them. Confined to the session's loop.
  */
 final class ArchiveFollower {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final PartitionArchive archive;
   private final String namespaceId;
-  private final String url;
+  private final ArchiveExtents extents;
+  private final ArchiveMarks marks;
   private final BooleanSupplier isClosed;
-  private final Consumer<RunRow> markListener;
-  // Present between the read of rows and the write of their marks.
-  private @Nullable Set<RunRow> changedRows;
+  private boolean hasLoadedPosition;
   private boolean hasListedLog;
+  private boolean hasReachedEnd;
+  private boolean hasMarks;
   private long batchCount;
   private long endNumber;
 
@@ -54,16 +50,15 @@ final class ArchiveFollower {
   ArchiveFollower(
       WorkflowStore store,
       PartitionArchive archive,
-      String namespaceId,
-      String url,
-      BooleanSupplier isClosed,
-      Consumer<RunRow> markListener) {
-    this.markListener = markListener;
+      ArchiveExtents extents,
+      ArchiveMarks marks,
+      BooleanSupplier isClosed) {
     this.store = store;
     this.session = store.getSession();
     this.archive = archive;
-    this.namespaceId = namespaceId;
-    this.url = url;
+    this.namespaceId = archive.getAddress().namespaceId();
+    this.extents = extents;
+    this.marks = marks;
     this.isClosed = isClosed;
   }
 
@@ -72,10 +67,9 @@ final class ArchiveFollower {
     return batchCount;
   }
 
-  void handleRowChange(RunRow row) {
-    if (changedRows != null) {
-      changedRows.add(row);
-    }
+  /** Refers to the last round. An unread batch can have another version of a marked run. */
+  boolean hasReachedEnd() {
+    return hasReachedEnd;
   }
 
   /** Completes with whether it has read all batches. A standby waits for the runs of the next. */
@@ -85,76 +79,77 @@ final class ArchiveFollower {
       return completedFuture(false);
     }
     return loadPosition()
+        .thenCompose(_ -> fetchKnownCount())
+        .thenAccept(this::raiseEndNumber)
         .thenCompose(_ -> findEndNumber())
         .thenCompose(
             number -> {
               hasListedLog = true;
-              endNumber = number;
+              raiseEndNumber(number);
               return AsyncLoop.repeatStep(session.getLoop(), this::followNextBatch);
             })
-        .thenApply(_ -> batchCount == endNumber);
+        .thenApply(_ -> batchCount == endNumber)
+        .whenComplete((isAtEnd, failure) -> hasReachedEnd = failure == null && isAtEnd);
   }
 
   /** Marks the rows that {@code manifest} has, and moves the position past {@code number}. */
   CompletableFuture<Void> markRows(long number, Manifest manifest) {
-    Set<RunRow> changes = new HashSet<>();
-    changedRows = changes;
-    return session
-        .awaitCommit()
-        .thenCompose(_ -> session.readBulk(reader -> selectStoredRows(reader, manifest)))
+    raiseEndNumber(number + 1);
+    return marks
+        .applyManifest(number, manifest)
         .thenAccept(
-            rows -> {
-              if (!isClosed.getAsBoolean()) {
-                byte[] mark = RunRow.createMark(url);
-                // A write would bring back a row that has been deleted since the read.
-                rows.stream()
-                    .filter(row -> !changes.contains(row))
-                    .forEach(row -> writeMark(row, mark));
-              }
+            hasMarkedRows -> {
+              hasMarks |= hasMarkedRows;
               storePosition(number + 1);
-            })
-        .whenComplete((_, _) -> changedRows = null);
-  }
-
-  private void writeMark(RunRow row, byte[] mark) {
-    session.put(row.buildKey(), mark);
-    if (row.table() == PartitionTable.RETENTION) {
-      markListener.accept(row);
-    }
+            });
   }
 
   private CompletableFuture<Void> loadPosition() {
-    if (hasListedLog) {
+    if (hasLoadedPosition) {
       return completedFuture(null);
     }
     return session
-        .read(this::readPosition)
+        .awaitCommit()
+        .thenCompose(
+            _ ->
+                session.read(reader -> ArchivePositions.readPosition(reader, archive.getAddress())))
         .thenAccept(
-            position -> batchCount = position.getUrl().equals(url) ? position.getBatchCount() : 0);
+            position -> {
+              hasLoadedPosition = true;
+              batchCount = position.getReadCount();
+              endNumber = position.getBatchCount();
+              hasMarks = position.getHasMarks();
+            });
   }
 
-  private ArchivePosition readPosition(KeyValueReader reader) {
-    byte[] row = reader.get(getPositionKey());
-    try {
-      return row == null ? ArchivePosition.getDefaultInstance() : ArchivePosition.parseFrom(row);
-    } catch (InvalidProtocolBufferException failure) {
-      throw new UncheckedIOException("the position of the archive is malformed", failure);
+  /** Another site can know of batches that the store has lost before this site has seen them. */
+  private CompletableFuture<Long> fetchKnownCount() {
+    NamespaceRecord namespace = store.getContext().getDirectory().findById(namespaceId);
+    return extents
+        .fetchMaxCount(archive, namespace == null ? List.of() : namespace.getSitesList())
+        .whenCompleteAsync((_, _) -> {}, session.getLoop());
+  }
+
+  private void raiseEndNumber(long number) {
+    if (number > endNumber) {
+      endNumber = number;
+      storePosition(batchCount);
     }
   }
 
-  /** After the first round, an unchanged log that has a batch costs no listing. */
+  /** After the first round, an unchanged log costs no listing. */
   private CompletableFuture<Long> findEndNumber() {
-    long knownCount = batchCount;
-    boolean needsListing = !hasListedLog || knownCount == 0;
+    long knownCount = endNumber;
+    boolean needsListing = !hasListedLog;
     return runTask(
         (log, _) -> {
-          // A batch must not follow a gap, which a reader of the feed would never pass.
-          if (knownCount > 0 && !log.hasBatch(knownCount - 1) && log.countBatches() < knownCount) {
-            throw log.reportMissingBatch(knownCount - 1);
-          }
-          return needsListing || log.hasBatch(knownCount)
-              ? Math.max(knownCount, log.countBatches())
-              : knownCount;
+          boolean isUnchanged =
+              !needsListing
+                  && !log.hasBatch(knownCount)
+                  && (knownCount == 0 || log.hasBatch(knownCount - 1));
+          long number = isUnchanged ? knownCount : log.countBatches(knownCount);
+          log.requirePredecessor(number);
+          return number;
         });
   }
 
@@ -163,7 +158,8 @@ final class ArchiveFollower {
       return completedFuture(false);
     }
     long firstNumber = batchCount;
-    long lastEndNumber = endNumber;
+    // A batch without a stored run's close time can still have another version of a marked run.
+    long skipEndNumber = hasMarks ? firstNumber : endNumber - 1;
     return session
         .read(this::readMinCloseMillis)
         .thenCompose(
@@ -173,7 +169,7 @@ final class ArchiveFollower {
                         readBatch(
                             log,
                             index.skipBatches(
-                                firstNumber, lastEndNumber - 1, Range.atLeast(minMillis)))))
+                                firstNumber, skipEndNumber, Range.atLeast(minMillis)))))
         .thenCompose(this::applyBatch);
   }
 
@@ -225,33 +221,20 @@ final class ArchiveFollower {
         : RunRow.parseKey(PartitionTable.RETENTION, keys.getFirst()).timeMillis();
   }
 
-  private List<RunRow> selectStoredRows(KeyValueReader reader, Manifest manifest) {
-    List<RunRow> rows = new ArrayList<>();
-    for (Manifest.Run run : manifest.runs()) {
-      WorkflowKey key = new WorkflowKey(namespaceId, run.workflowId());
-      rows.add(new RunRow(PartitionTable.RETENTION, key, run.closeTimeMillis(), run.runId()));
-    }
-    for (Manifest.Supersession entry : manifest.supersessions()) {
-      WorkflowKey key = new WorkflowKey(namespaceId, entry.workflowId());
-      rows.add(new RunRow(PartitionTable.RESET_RUN, key, entry.timeMillis(), entry.newRunId()));
-    }
-    rows.removeIf(row -> reader.get(row.buildKey()) == null);
-    return rows;
-  }
-
   private void storePosition(long newBatchCount) {
     batchCount = newBatchCount;
     if (!isClosed.getAsBoolean()) {
-      var position = ArchivePosition.newBuilder().setUrl(url).setBatchCount(newBatchCount);
-      session.put(getPositionKey(), position.build().toByteArray());
+      var position =
+          ArchivePosition.newBuilder()
+              .setUrl(archive.getAddress().url())
+              .setBatchCount(endNumber)
+              .setReadCount(batchCount)
+              .setHasMarks(hasMarks);
+      session.put(ArchivePositions.buildKey(archive.getAddress()), position.build().toByteArray());
     }
   }
 
   private <T> CompletableFuture<T> runTask(BiFunction<BatchLog, BatchIndex, T> task) {
     return archive.runTask(task).whenCompleteAsync((_, _) -> {}, session.getLoop());
-  }
-
-  private byte[] getPositionKey() {
-    return PartitionTable.ARCHIVE_POSITION.startKey().addString(namespaceId).build();
   }
 }

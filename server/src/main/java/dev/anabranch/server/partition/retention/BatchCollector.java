@@ -2,6 +2,8 @@ package dev.anabranch.server.partition.retention;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.io.ByteSource;
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.run.RunDescriptions;
@@ -10,39 +12,48 @@ import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.archive.BatchBuilder;
 import dev.anabranch.server.archive.Manifest;
+import dev.anabranch.server.archive.SpoolDirectory.SpoolFile;
+import dev.anabranch.server.objectstore.ByteSources;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.history.HistoryScan;
 import dev.anabranch.server.partition.store.Failures;
+import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Reads the runs of a page of rows into one batch. Confined to the session's loop. */
 final class BatchCollector {
+  static final long MAX_BATCH_BYTES = 8 << 20;
+
+  private static final int PAGE_BYTES = 2 << 20;
   private static final int EVENTS_PER_COST_UNIT = 32;
 
   private final WorkflowStore store;
   private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
   private final List<RunRow> rows;
-  private final long maxBytes;
+  private final SpoolFile spoolFile;
   private final BatchBuilder batch = new BatchBuilder();
   private final List<RunRow> deferredRows = new ArrayList<>();
   private final CompletableFuture<BatchCollector> result = new CompletableFuture<>();
   private int rowCount;
-  private long nextRunBytes;
+  private boolean isFull;
+  private boolean isSpoolUsed;
 
+  /** {@code spoolFile} takes a history that exceeds {@link #MAX_BATCH_BYTES}. */
   BatchCollector(
       WorkflowStore store,
       BiFunction<String, TransitionId, AcknowledgementState> settlements,
       List<RunRow> rows,
-      long maxBytes) {
+      SpoolFile spoolFile) {
     this.store = store;
     this.settlements = settlements;
     this.rows = rows;
-    this.maxBytes = maxBytes;
+    this.spoolFile = spoolFile;
   }
 
   /** Call it once. Completes when all rows are read, or the next run does not fit. */
@@ -65,13 +76,8 @@ final class BatchCollector {
     return deferredRows;
   }
 
-  /** Returns the size of the history that did not fit, or 0. */
-  long getNextRunBytes() {
-    return nextRunBytes;
-  }
-
   private void readNextRow() {
-    if (rowCount == rows.size() || nextRunBytes > 0) {
+    if (rowCount == rows.size() || isFull || isSpoolUsed) {
       result.complete(this);
       return;
     }
@@ -83,7 +89,7 @@ final class BatchCollector {
           if (failure != null) {
             Failures.reportFailure(row.workflow(), failure);
           }
-          if (nextRunBytes == 0) {
+          if (!isFull) {
             rowCount++;
             // The next round omits a row that has been deleted meanwhile.
             if (failure != null || !isSettled) {
@@ -153,28 +159,42 @@ final class BatchCollector {
       addSupersession(workflowId, run, id);
       return completedFuture(true);
     }
-    if (batch.getByteCount() + run.getHistorySizeBytes() > maxBytes) {
-      nextRunBytes = Math.max(1, run.getHistorySizeBytes());
+    if (batch.getByteCount() > 0
+        && batch.getByteCount() + run.getHistorySizeBytes() > MAX_BATCH_BYTES) {
+      isFull = true;
       return completedFuture(false);
     }
-    long lastEventId = run.getNextEventId() - 1;
-    HistoryScan scan =
-        new HistoryScan(
-            run, run.getFirstTransitionId(), 1, lastEventId, Integer.MAX_VALUE, Long.MAX_VALUE);
-    Branch branch = snapshot.getBranch();
+    isSpoolUsed = run.getHistorySizeBytes() > MAX_BATCH_BYTES;
+    CompletableFuture<ByteSource> content;
+    if (isSpoolUsed) {
+      content =
+          readHistory(snapshot, run, spoolFile::appendBytes).thenApply(_ -> spoolFile.getContent());
+    } else {
+      List<ByteString> pages = new ArrayList<>();
+      content =
+          readHistory(snapshot, run, pages::add)
+              .thenApply(_ -> ByteSources.wrapBytes(ByteString.copyFrom(pages)));
+    }
+    return content.thenApply(
+        history -> {
+          batch.addRun(RunDescriptions.describeRun(workflowId, run), history, id);
+          addSupersession(workflowId, run, id);
+          return true;
+        });
+  }
+
+  /** Passes each page to {@code consumer}, on a thread that can block. */
+  private CompletableFuture<Void> readHistory(
+      WorkflowSnapshot snapshot, RunState run, Consumer<ByteString> consumer) {
+    HistoryCopy copy = new HistoryCopy(snapshot, run, consumer);
     return store
         .getPacer()
-        .acquirePermit(1 + (int) (lastEventId / EVENTS_PER_COST_UNIT))
+        .acquirePermit(1 + (int) (run.getNextEventId() / EVENTS_PER_COST_UNIT))
         .thenCompose(
             _ ->
-                store.readRows(
-                    snapshot.key(), stored -> scan.readEvents(stored, branch).copyEvents().bytes()))
-        .thenApply(
-            history -> {
-              batch.addRun(RunDescriptions.describeRun(workflowId, run), history, id);
-              addSupersession(workflowId, run, id);
-              return true;
-            });
+                AsyncLoop.repeatStep(
+                    store.getSession().getLoop(),
+                    () -> store.readRows(snapshot.key(), copy::copyPage)));
   }
 
   private void addSupersession(String workflowId, RunState run, TransitionId id) {
@@ -184,6 +204,38 @@ final class BatchCollector {
           new Manifest.Supersession(
               workflowId, baseRunId, run.getRunId(), run.getResetTimeMillis()),
           id);
+    }
+  }
+
+  /** The position in one history. Its pages are read one at a time. */
+  private static final class HistoryCopy {
+    private final Branch branch;
+    private final RunState run;
+    private final Consumer<ByteString> consumer;
+    private TransitionId positionId;
+    private long nextEventId = 1;
+
+    HistoryCopy(WorkflowSnapshot snapshot, RunState run, Consumer<ByteString> consumer) {
+      this.branch = snapshot.getBranch();
+      this.run = run;
+      this.consumer = consumer;
+      this.positionId = run.getFirstTransitionId();
+    }
+
+    /** Returns whether another page follows. */
+    boolean copyPage(WorkflowRows storedRows) {
+      HistoryScan scan =
+          new HistoryScan(
+              run,
+              positionId,
+              nextEventId,
+              run.getNextEventId() - 1,
+              Integer.MAX_VALUE,
+              PAGE_BYTES);
+      consumer.accept(scan.readEvents(storedRows, branch).copyEvents().bytes());
+      positionId = scan.getPositionId();
+      nextEventId = scan.getNextEventId();
+      return scan.hasMore();
     }
   }
 }

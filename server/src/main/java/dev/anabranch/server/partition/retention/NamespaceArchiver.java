@@ -1,28 +1,34 @@
 package dev.anabranch.server.partition.retention;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.runAsync;
 
 import com.google.common.collect.Comparators;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.archive.ArchiveAddress;
+import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.archive.BatchBuilder;
 import dev.anabranch.server.archive.PartitionArchive;
+import dev.anabranch.server.archive.SpoolDirectory.SpoolFile;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.PartitionTable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,11 +38,11 @@ import org.slf4j.LoggerFactory;
  * <p>The archive's log is the record of progress that all sites share. In each round, the leader of
  * every site reads the new manifests, and marks the rows of their runs. The leader of the active
  * site then appends the runs of unmarked rows. A row is marked only from a stored batch, and
- * retention deletes only marked runs, so a fault can repeat a run but cannot omit one.
+ * retention deletes only marked runs that it has read back, so a fault can repeat a run but cannot
+ * omit one.
  */
 final class NamespaceArchiver {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceArchiver.class);
-  private static final long MAX_BATCH_BYTES = 8 << 20;
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(10);
   private static final Duration LOG_INTERVAL = Duration.ofMinutes(10);
 
@@ -48,13 +54,15 @@ final class NamespaceArchiver {
   private final String namespaceName;
   private final String url;
   private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
+  private final ArchiveMarks marks;
   private final ArchiveFollower follower;
+  private final ArchiveVerifier verifier;
   private final UnarchivedRows closedRows;
   private final UnarchivedRows resetRows;
   // The archive has the runs that closed before this time, unless they have arrived since.
   private final AtomicLong progressMillis;
-  private MemoryBudget.@Nullable Reservation reservation;
-  private long nextRunBytes;
+  // Releases the memory and the file of the current batch.
+  private final List<Runnable> batchCleanups = new ArrayList<>();
   private long indexedCount;
   private boolean isIndexing;
   private long nextLogMillis;
@@ -63,6 +71,7 @@ final class NamespaceArchiver {
   NamespaceArchiver(
       WorkflowStore store,
       Archives archives,
+      ArchiveExtents extents,
       NamespaceRecord namespace,
       BiFunction<String, TransitionId, AcknowledgementState> settlements,
       Consumer<RunRow> markListener) {
@@ -74,10 +83,23 @@ final class NamespaceArchiver {
     namespaceName = namespace.getName();
     url = namespace.getSettings().getArchiveUrl();
     archive = archives.getArchive(namespace, session.getGroupId().index());
-    follower = new ArchiveFollower(store, archive, namespaceId, url, () -> isClosed, markListener);
-    byte[] mark = RunRow.createMark(url);
-    closedRows = new UnarchivedRows(session, PartitionTable.RETENTION, namespaceId, mark);
-    resetRows = new UnarchivedRows(session, PartitionTable.RESET_RUN, namespaceId, mark);
+    long archiveHash = ArchiveMark.hashArchive(archive.getAddress());
+    closedRows = new UnarchivedRows(session, PartitionTable.RETENTION, namespaceId, archiveHash);
+    resetRows = new UnarchivedRows(session, PartitionTable.RESET_RUN, namespaceId, archiveHash);
+    marks =
+        new ArchiveMarks(
+            store,
+            archive.getAddress(),
+            () -> isClosed,
+            (row, isMarked) -> {
+              if (!isMarked) {
+                closedRows.handleNewRow(row);
+              } else if (row.table() == PartitionTable.RETENTION) {
+                markListener.accept(row);
+              }
+            });
+    follower = new ArchiveFollower(store, archive, extents, marks, () -> isClosed);
+    verifier = new ArchiveVerifier(store, archive, marks);
     progressMillis = new AtomicLong(store.getContext().getWallClockMillis());
   }
 
@@ -90,11 +112,21 @@ final class NamespaceArchiver {
   }
 
   boolean servesNamespace(NamespaceRecord namespace) {
-    return Archives.hasArchive(namespace) && namespace.getSettings().getArchiveUrl().equals(url);
+    return Archives.hasArchive(namespace)
+        && ArchiveAddress.fromNamespace(namespace).equals(archive.getAddress());
+  }
+
+  /** See {@link ArchiveVerifier#verifyRun}. {@code UNAVAILABLE} makes the next sweep retry. */
+  CompletableFuture<Boolean> verifyRun(RunRow row) {
+    return follower.hasReachedEnd()
+        ? verifier.verifyRun(row)
+        : CompletableFuture.failedFuture(
+            new ApiException(
+                Code.UNAVAILABLE, "The archive %s has unread batches.".formatted(url)));
   }
 
   void handleRowChange(RunRow row, boolean isAdded) {
-    follower.handleRowChange(row);
+    marks.handleRowChange(row);
     if (isAdded) {
       (row.table() == PartitionTable.RETENTION ? closedRows : resetRows).handleNewRow(row);
     }
@@ -127,6 +159,9 @@ final class NamespaceArchiver {
         session.getLoop(),
         (_, failure) -> {
           releaseMemory();
+          if (isClosed) {
+            return;
+          }
           Duration delay = archives.getInterval();
           if (failure != null) {
             reportFailure(failure);
@@ -163,13 +198,14 @@ final class NamespaceArchiver {
       rows.finishPage(page, 0, List.of());
       return completedFuture(!page.isLast());
     }
-    long maxBytes = Math.max(MAX_BATCH_BYTES, nextRunBytes);
-    reservation = archives.getUploadBudget().reserveBytes(maxBytes);
-    return reservation
-        .getGrant()
-        .thenComposeAsync(
-            _ -> new BatchCollector(store, settlements, page.rows(), maxBytes).collectRuns(),
-            session.getLoop())
+    SpoolFile spoolFile = archives.getSpoolDirectory().createFile();
+    Executor executor = store.getContext().getRuntime().getBackgroundExecutor();
+    batchCleanups.add(
+        () -> Futures.logUnexpectedFailure(runAsync(spoolFile::deleteFile, executor)));
+    return reserveMemory(archives.getStoreBudget(url))
+        .thenCompose(_ -> reserveMemory(archives.getUploadBudget()))
+        .thenCompose(
+            _ -> new BatchCollector(store, settlements, page.rows(), spoolFile).collectRuns())
         .thenCompose(
             collector ->
                 uploadBatch(collector.getBatch())
@@ -180,11 +216,20 @@ final class NamespaceArchiver {
                             // The batch with this number can have the same runs.
                             return follower.followLog();
                           }
-                          nextRunBytes = collector.getNextRunBytes();
                           rows.finishPage(
                               page, collector.getRowCount(), collector.getDeferredRows());
-                          return completedFuture(!page.isLast() || nextRunBytes > 0);
+                          return completedFuture(
+                              !page.isLast() || collector.getRowCount() < page.rows().size());
                         }));
+  }
+
+  private CompletableFuture<Boolean> reserveMemory(MemoryBudget budget) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(Failures.createSessionClosedError());
+    }
+    MemoryBudget.Reservation reservation = budget.reserveBytes(BatchCollector.MAX_BATCH_BYTES);
+    batchCleanups.add(reservation::releaseBytes);
+    return reservation.getGrant().whenCompleteAsync((_, _) -> {}, session.getLoop());
   }
 
   /** Completes with false unless the archive is known to have {@code batch}. */
@@ -252,9 +297,7 @@ final class NamespaceArchiver {
   }
 
   private void releaseMemory() {
-    if (reservation != null) {
-      reservation.releaseBytes();
-      reservation = null;
-    }
+    batchCleanups.forEach(Runnable::run);
+    batchCleanups.clear();
   }
 }

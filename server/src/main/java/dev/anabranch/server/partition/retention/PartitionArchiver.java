@@ -2,13 +2,17 @@ package dev.anabranch.server.partition.retention;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.protocol.archive.ArchivePosition;
+import dev.anabranch.protocol.archive.ArchivePositionRequest;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.archive.ArchiveAddress;
+import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.context.StateChange;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,16 +28,18 @@ final class PartitionArchiver {
 
   private final WorkflowStore store;
   private final Archives archives;
+  private final ArchiveExtents extents;
   private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
   private final Map<String, NamespaceArchiver> archiversByNamespaceId = new LinkedHashMap<>();
   private Consumer<RunRow> markListener = _ -> {};
 
   PartitionArchiver(
       WorkflowStore store,
-      Archives archives,
+      GroupRouter router,
       BiFunction<String, TransitionId, AcknowledgementState> settlements) {
     this.store = store;
-    this.archives = archives;
+    this.archives = store.getContext().getArchives();
+    this.extents = new ArchiveExtents(router, store.getContext().getDirectory());
     this.settlements = settlements;
   }
 
@@ -51,7 +57,8 @@ final class PartitionArchiver {
       archiver = null;
     }
     if (archiver == null && Archives.hasArchive(namespace)) {
-      archiver = new NamespaceArchiver(store, archives, namespace, settlements, markListener);
+      archiver =
+          new NamespaceArchiver(store, archives, extents, namespace, settlements, markListener);
       archiversByNamespaceId.put(namespace.getId(), archiver);
       archiver.start();
     }
@@ -81,15 +88,30 @@ final class PartitionArchiver {
     }
   }
 
-  /** Completes with whether the run of {@code row} is archived, or needs no archiving. */
+  /** Completes with whether the run of {@code row} is in the archive now, or needs no archiving. */
   CompletableFuture<Boolean> checkArchived(RunRow row) {
     NamespaceRecord namespace =
         store.getContext().getDirectory().findById(row.workflow().namespaceId());
     if (namespace == null || !Archives.hasArchive(namespace) || !row.isArchivable()) {
       return completedFuture(true);
     }
-    byte[] mark = RunRow.createMark(namespace.getSettings().getArchiveUrl());
-    return store.getSession().read(reader -> Arrays.equals(reader.get(row.buildKey()), mark));
+    NamespaceArchiver archiver = archiversByNamespaceId.get(namespace.getId());
+    if (archiver == null) {
+      return completedFuture(false);
+    }
+    return archiver.verifyRun(row).thenApply(isArchived -> isArchived && isCurrent(archiver, row));
+  }
+
+  private boolean isCurrent(NamespaceArchiver archiver, RunRow row) {
+    NamespaceRecord namespace =
+        store.getContext().getDirectory().findById(row.workflow().namespaceId());
+    return namespace != null && archiver.servesNamespace(namespace);
+  }
+
+  CompletableFuture<ArchivePosition> readPosition(ArchivePositionRequest request) {
+    var address =
+        new ArchiveAddress(request.getNamespaceId(), request.getUrl(), request.getArchiveId());
+    return store.getSession().read(reader -> ArchivePositions.readPosition(reader, address));
   }
 
   /** Returns whether the archiver has passed {@code row}, and archives later runs before it. */

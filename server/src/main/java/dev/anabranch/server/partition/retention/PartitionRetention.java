@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.store.Failures;
@@ -52,7 +53,7 @@ public final class PartitionRetention {
       int partitionCount) {
     this.store = store;
     this.session = store.getSession();
-    this.archiver = new PartitionArchiver(store, store.getContext().getArchives(), settlements);
+    this.archiver = new PartitionArchiver(store, router, settlements);
     this.expiry = new RunExpiry(store, archiver);
     this.rollbackExpiry = new RollbackExpiry(store);
     this.settlementReporter = new SettlementReporter(store, settlements);
@@ -68,6 +69,9 @@ public final class PartitionRetention {
     endpoint.register(
         SettlementBarrier.GET_STATUS,
         (leader, request) -> accessor.apply(leader).settlementReporter.getStatus(request));
+    endpoint.register(
+        ArchiveExtents.GET_POSITION,
+        (leader, request) -> accessor.apply(leader).archiver.readPosition(request));
   }
 
   /** Call it before the partition stores a transition. */

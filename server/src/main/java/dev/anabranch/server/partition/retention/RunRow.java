@@ -1,8 +1,5 @@
 package dev.anabranch.server.partition.retention;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.state.ReservedIds;
@@ -13,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The key of a row of {@link PartitionTable#RETENTION} or {@link PartitionTable#RESET_RUN}. The
- * row's value is empty, or identifies the archive that has its run or supersession.
+ * row's value is empty, or an {@link ArchiveMark}.
  */
 record RunRow(PartitionTable table, WorkflowKey workflow, long timeMillis, String runId) {
   static @Nullable RunRow findClosedRow(WorkflowKey key, @Nullable RunState run) {
@@ -43,11 +40,6 @@ record RunRow(PartitionTable table, WorkflowKey workflow, long timeMillis, Strin
     KeyParser fields = new KeyParser(key);
     fields.readByte();
     return parseFields(table, fields.readString(), fields);
-  }
-
-  /** Returns the value of the rows that the archive at {@code url} has. */
-  static byte[] createMark(String url) {
-    return Hashing.farmHashFingerprint64().hashString(url, UTF_8).asBytes();
   }
 
   /** The runs that hold schedules, batch operations and standalone activities are not archived. */

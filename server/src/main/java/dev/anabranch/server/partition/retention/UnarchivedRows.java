@@ -26,7 +26,7 @@ final class UnarchivedRows {
   private final LeaderSession session;
   private final PartitionTable table;
   private final byte[] endKey;
-  private final byte[] mark;
+  private final long archiveHash;
   private final Set<RunRow> deferredRows = new LinkedHashSet<>();
   private final Set<RunRow> dueRows = new LinkedHashSet<>();
   private byte[] cursor;
@@ -36,10 +36,11 @@ final class UnarchivedRows {
   /** {@code nextKey} follows {@code rows}, which are the due ones if {@code isRetry}. */
   record Page(List<RunRow> rows, boolean isRetry, byte[] nextKey, boolean isLast) {}
 
-  UnarchivedRows(LeaderSession session, PartitionTable table, String namespaceId, byte[] mark) {
+  UnarchivedRows(
+      LeaderSession session, PartitionTable table, String namespaceId, long archiveHash) {
     this.session = session;
     this.table = table;
-    this.mark = mark;
+    this.archiveHash = archiveHash;
     KeyBuilder prefix = table.startKey().addString(namespaceId);
     cursor = prefix.build();
     endKey = prefix.buildPrefixEnd();
@@ -103,6 +104,10 @@ final class UnarchivedRows {
     }
   }
 
+  private boolean isMarked(byte[] value) {
+    return ArchiveMark.parseMark(value, archiveHash) != null;
+  }
+
   private void removeRow(RunRow row) {
     deferredRows.remove(row);
     dueRows.remove(row);
@@ -112,7 +117,7 @@ final class UnarchivedRows {
     Set<RunRow> unmarkedRows = new LinkedHashSet<>();
     for (RunRow row : rows) {
       byte[] value = reader.get(row.buildKey());
-      if (value != null && !Arrays.equals(value, mark)) {
+      if (value != null && !isMarked(value)) {
         unmarkedRows.add(row);
       }
     }
@@ -129,7 +134,7 @@ final class UnarchivedRows {
         endKey,
         (key, value) -> {
           keys.add(key);
-          RunRow row = Arrays.equals(value, mark) ? null : RunRow.parseKey(table, key);
+          RunRow row = isMarked(value) ? null : RunRow.parseKey(table, key);
           if (row != null && row.isArchivable()) {
             rows.add(row);
           }

@@ -1,0 +1,69 @@
+package dev.anabranch.server.archive;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.archive.ArchivePosition;
+import dev.anabranch.protocol.archive.ArchivePositionRequest;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks partition leaders how many batches an archive is known to have. The store cannot tell,
+ * because it looks complete after the loss of its last batches. Thread-safe.
+ */
+public final class ArchiveExtents {
+  public static final PeerMethod<ArchivePositionRequest, ArchivePosition> GET_POSITION =
+      new PeerMethod<>(
+          "archive.getPosition",
+          TrafficClass.DATA,
+          ArchivePositionRequest.parser(),
+          ArchivePosition.parser());
+
+  private static final Duration LOCAL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REMOTE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final GroupRouter router;
+  private final NamespaceDirectory directory;
+
+  public ArchiveExtents(GroupRouter router, NamespaceDirectory directory) {
+    this.router = router;
+    this.directory = directory;
+  }
+
+  /** Fails if the leader at {@code localSite} does not answer. */
+  public CompletableFuture<Long> fetchLocalCount(PartitionArchive archive, String localSite) {
+    return fetchCount(archive, localSite, LOCAL_TIMEOUT);
+  }
+
+  /** Completes with the greatest count of those {@code sites} that answer. */
+  public CompletableFuture<Long> fetchMaxCount(PartitionArchive archive, List<String> sites) {
+    if (directory.getFormatVersion() < FormatVersions.VERSION_5) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    return Futures.collectAll(
+            sites.stream()
+                .map(site -> fetchCount(archive, site, REMOTE_TIMEOUT).exceptionally(_ -> 0L))
+                .toList())
+        .thenApply(counts -> counts.stream().reduce(0L, Math::max));
+  }
+
+  private CompletableFuture<Long> fetchCount(
+      PartitionArchive archive, String site, Duration timeout) {
+    ArchiveAddress address = archive.getAddress();
+    var request =
+        ArchivePositionRequest.newBuilder()
+            .setNamespaceId(address.namespaceId())
+            .setUrl(address.url())
+            .setArchiveId(address.archiveId());
+    GroupId group = GroupId.forPartition(archive.getPartitionIndex());
+    return router
+        .callLeader(site, group, GET_POSITION, request.build(), timeout)
+        .thenApply(ArchivePosition::getBatchCount);
+  }
+}

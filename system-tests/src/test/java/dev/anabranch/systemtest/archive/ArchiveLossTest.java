@@ -1,0 +1,167 @@
+package dev.anabranch.systemtest.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.simulator.client.RequestFactory;
+import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A store that loses or replaces objects after their upload. */
+class ArchiveLossTest extends ArchiveFixture {
+
+  ArchiveLossTest() {
+    super(OPTIONS);
+  }
+
+  @Test
+  void newStoreAtTheSameUrlGetsAllStoredRuns() {
+    setArchive(URL);
+    String runId = closeRun(east, WORKFLOW_ID);
+    scenario.runFor(ROUNDS);
+    setArchive("");
+    objectStore.getObjects().clear();
+    setArchive(URL);
+    awaitExpiry();
+
+    assertThat(readFeed().listRunIds()).containsExactly(runId);
+    assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+  }
+
+  @Test
+  void currentUrlCannotBeSetOnAnEmptyMountPoint() {
+    setArchive(URL);
+    setArchive(URL);
+    objectStore.getObjects().clear();
+
+    assertThat(catchApiException(() -> setArchive(URL)))
+        .returns(Code.FAILED_PRECONDITION, ApiException::getCode)
+        .hasMessageContaining("anabranch-archive");
+    assertThat(objectStore.getObjects()).isEmpty();
+  }
+
+  @Test
+  void storeWithAnotherIdGetsNoRunAndAnswersNoRead() {
+    setArchive(URL);
+    objectStore.getObjects().replaceAll((_, _) -> ByteString.copyFromUtf8("1\nother"));
+    String runId = closeRun(east, WORKFLOW_ID);
+    scenario.runFor(RETENTION.plus(ROUNDS));
+
+    assertThat(objectStore.getObjects()).hasSize(1);
+    assertThat(describeRun(east, runId).hasCloseTime()).isTrue();
+    assertThat(catchApiException(() -> listArchivedRunIds(east, "")).getCode())
+        .isEqualTo(Code.DATA_LOSS);
+  }
+
+  @Test
+  void archiveWithoutAnIdStaysInUse() {
+    String namespaceId = east.getClient().describeNamespace().getNamespace().getId();
+    objectStore
+        .getObjects()
+        .put("%s/%s/anabranch-archive".formatted(URL, namespaceId), ByteString.copyFromUtf8("1\n"));
+    setArchive(URL);
+    String runId = closeRun(east, WORKFLOW_ID);
+    awaitExpiry();
+
+    assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+  }
+
+  @Test
+  void runOfAMissingLastBatchStaysStored() {
+    setArchive(URL);
+    String runId = closeRun(east, WORKFLOW_ID);
+    scenario.runFor(ROUNDS);
+    String url = getBatchUrl(0);
+    ByteString batch = objectStore.getObjects().remove(url);
+    scenario.runFor(RETENTION.plus(ROUNDS));
+
+    assertThat(countRows(east, PartitionTable.RETENTION)).isOne();
+    objectStore.getObjects().put(url, batch);
+    awaitExpiry();
+    assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+  }
+
+  @Test
+  void damagedRunIsArchivedAgainBeforeItsDeletion() {
+    setArchive(URL);
+    String runId = closeRun(east, WORKFLOW_ID);
+    List<HistoryEvent> events = east.getClient().getHistory(WORKFLOW_ID, runId);
+    scenario.runFor(ROUNDS);
+    objectStore
+        .getObjects()
+        .compute(getBatchUrl(0), (_, batch) -> batch.substring(0, batch.size() - 1));
+    awaitExpiry();
+
+    assertThat(west.getClient().getHistory(WORKFLOW_ID, runId)).isEqualTo(events);
+  }
+
+  @Test
+  void missingLastBatchIsDataLossAtEverySite() {
+    setArchive(URL);
+    west.killNodes();
+    String runId = closeRun(east, WORKFLOW_ID);
+    scenario.runFor(RETENTION.plus(ROUNDS));
+    String url = getBatchUrl(0);
+    assertThat(objectStore.getObjects().remove(url)).isNotNull();
+    healAndReplicate();
+    scenario.runFor(ROUNDS);
+
+    scenario.getSites().forEach(site -> assertDataLoss(site, runId, url));
+    assertThat(catchApiException(() -> removeRuns(east, "other", ""))).hasMessageContaining(url);
+    east.killNodes();
+    central.killNodes();
+    assertDataLoss(west, runId, url);
+  }
+
+  @Test
+  void storedVersionOfARunReplacesALaterOneOfAnotherRestore() {
+    // The same seed gives both deployments the same IDs, as two restores of one backup have.
+    ArchiveLossTest other = new ArchiveLossTest();
+    String runId = archiveRun(Duration.ZERO);
+    assertThat(other.archiveRun(Duration.ofSeconds(1))).isEqualTo(runId);
+    List<HistoryEvent> events = east.getClient().getHistory(WORKFLOW_ID, runId);
+    objectStore
+        .getObjects()
+        .put(getBatchUrl(1), other.objectStore.getObjects().get(getBatchUrl(0)));
+    awaitExpiry();
+
+    assertThat(west.getClient().getHistory(WORKFLOW_ID, runId)).isEqualTo(events);
+    assertThat(readFeed().runs.getLast().events()).isEqualTo(events);
+  }
+
+  private String archiveRun(Duration runTime) {
+    setArchive(URL);
+    String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(runTime);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.runFor(ROUNDS);
+    return runId;
+  }
+
+  private static void assertDataLoss(SimulatedSite site, String runId, String url) {
+    var request =
+        DescribeWorkflowExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setExecution(RequestFactory.createExecution(WORKFLOW_ID, runId))
+            .build();
+    var method = WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod();
+    assertThat(catchApiException(() -> site.getClient().callOnce(method, request)))
+        .returns(Code.DATA_LOSS, ApiException::getCode)
+        .hasMessageContaining(url);
+    assertThat(catchApiException(() -> listArchivedRunIds(site, ""))).hasMessageContaining(url);
+  }
+
+  private String getBatchUrl(long number) {
+    String namespaceId = east.getClient().describeNamespace().getNamespace().getId();
+    return "%s/%s/batches/0/000000/%09d.binpb".formatted(URL, namespaceId, number);
+  }
+}
