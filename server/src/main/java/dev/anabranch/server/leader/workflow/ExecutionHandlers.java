@@ -22,7 +22,6 @@ import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.leader.request.RunSelector;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.UnknownWorkflows;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.history.HistoryPage;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -333,33 +332,9 @@ final class ExecutionHandlers {
 
   private static CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(
       LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
-    boolean awaitsStrandedRun =
-        request.getWaitNewEvent()
-            && call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
-    return readHistory(call, request)
-        .exceptionallyCompose(
-            failure ->
-                awaitsStrandedRun
-                        && ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
-                        && call.hasStayedWritable()
-                    ? rereadUnlessStranded(call, request)
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  /** A client takes {@code NOT_FOUND} for the end of the workflow whose result it awaits. */
-  private static CompletableFuture<GetWorkflowExecutionHistoryResponse> rereadUnlessStranded(
-      LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
-    Partition partition = call.getPartition();
-    return partition
-        .updateWorkflow(call.getKey(), WorkflowTransaction::canStartArrive)
-        .thenCompose(
-            canStartArrive -> {
-              if (canStartArrive) {
-                throw UnknownWorkflows.createError(call.getKey(), partition.getLagWindows());
-              }
-              // The tail can have arrived since the first read.
-              return readHistory(call, request);
-            });
+    return request.getWaitNewEvent()
+        ? ResultWaits.readUnlessStranded(call, () -> readHistory(call, request))
+        : readHistory(call, request);
   }
 
   private static CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
