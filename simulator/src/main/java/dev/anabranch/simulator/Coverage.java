@@ -13,6 +13,7 @@ import dev.anabranch.simulator.scenario.SimulatedSite;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -85,6 +86,7 @@ public final class Coverage {
     addCount("history.forks", tree.getTransitions().size() - parentIds.size());
     countRecords("history.runs-lost", losers, TransitionRecord::hasRunStarted);
     List<StoredTransition> winners = tree.getWinningTip().getBranch();
+    addCount("history.failbacks", countFailbacks(tree));
     countRecords("history.runs", winners, TransitionRecord::hasRunStarted);
     countRecords(
         "history.resets", winners, record -> !record.getRunStarted().getBaseRunId().isEmpty());
@@ -127,6 +129,20 @@ public final class Coverage {
         "history.signals-late",
         winners,
         record -> record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE);
+  }
+
+  /** Counts the forks at which the winning branch continues with the lower version. */
+  private static long countFailbacks(WorkflowTree tree) {
+    List<StoredTransition> winners = tree.getWinningTip().getBranch();
+    return tree.getLosingTransitions().stream()
+        .filter(
+            loser ->
+                winners.stream()
+                    .anyMatch(
+                        winner ->
+                            Objects.equals(winner.findParent(), loser.findParent())
+                                && loser.outranks(winner)))
+        .count();
   }
 
   private void countRecords(

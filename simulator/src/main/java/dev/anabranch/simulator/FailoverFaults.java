@@ -56,6 +56,10 @@ final class FailoverFaults {
 
   void strandTransitions(String namespace, Duration duration) {
     SimulatedSite source = findActiveSite(namespace);
+    if (random.nextInt(4) == 0) {
+      failBackUnderLag(namespace, source, duration);
+      return;
+    }
     Predicate<Route> isOutgoing = route -> route.source().site().equals(source.getName());
     // A source that receives nothing either continues to serve its losing branch.
     Predicate<Route> routes =
@@ -70,13 +74,30 @@ final class FailoverFaults {
     scheduleAction.accept(lag, () -> requestFailover(namespace, true));
   }
 
+  /** Strands two branches, of which that with the lower versions can then win. */
+  private void failBackUnderLag(String namespace, SimulatedSite source, Duration duration) {
+    NetworkFault fault = scenario.getNetwork().holdFrames(Route.matchReplication());
+    Duration lag = Duration.ofMillis(random.nextInt(200, 2000));
+    Duration failbackDelay = lag.plus(LEASE_WAIT).plusMillis(random.nextInt(200, 2000));
+    scheduleAction.accept(lag, () -> requestFailover(namespace, true));
+    scheduleAction.accept(
+        failbackDelay,
+        () -> requestFailover(namespace, findActiveSite(namespace), source.getName(), true));
+    scheduleAction.accept(failbackDelay.plus(LEASE_WAIT).plus(duration), fault::heal);
+  }
+
   void requestFailover(String namespace, boolean isForced) {
     SimulatedSite source = findActiveSite(namespace);
     List<SimulatedSite> targets = new ArrayList<>(scenario.getSites());
     if (targets.size() > 1) {
       targets.remove(source);
     }
-    String target = WeightedChoice.drawUniformly(random, targets).getName();
+    requestFailover(
+        namespace, source, WeightedChoice.drawUniformly(random, targets).getName(), isForced);
+  }
+
+  private void requestFailover(
+      String namespace, SimulatedSite source, String target, boolean isForced) {
     scheduler
         .getLog()
         .logAction("failover of %s to %s, forced: %s".formatted(namespace, target, isForced));

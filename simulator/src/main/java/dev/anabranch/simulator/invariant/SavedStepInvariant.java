@@ -6,6 +6,8 @@ import static com.google.common.base.Verify.verifyNotNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.transition.Confirmation;
+import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.simulator.client.CallRecord;
 import dev.anabranch.simulator.client.TextPayloads;
@@ -16,16 +18,16 @@ import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
  * An acknowledged step is committed, and a site never starts a step whose result it stores, on any
- * branch. Nor does it make its first attempt at a step whose final failure it stores. Two steps are
- * the same if their runs scheduled the same inputs up to them.
+ * branch. Nor does it make its first attempt at a step whose final failure it stores, and no such
+ * failure ends an attempt that its branch lacks. Two steps are the same if their runs scheduled the
+ * same inputs up to them.
  */
 final class SavedStepInvariant implements Invariant {
   private final TransitionLedger ledger;
@@ -35,7 +37,11 @@ final class SavedStepInvariant implements Invariant {
 
   private final ListMultimap<Long, StoredTransition> failuresByStep =
       MultimapBuilder.hashKeys().arrayListValues().build();
-  private final Map<Long, Long> lastStartVersionsByStep = new HashMap<>();
+  private final ListMultimap<Long, StoredTransition> startsByStep =
+      MultimapBuilder.hashKeys().arrayListValues().build();
+  private final Set<Long> releasedSteps = new HashSet<>();
+  private final ListMultimap<Long, StoredTransition> changesByStep =
+      MultimapBuilder.hashKeys().arrayListValues().build();
 
   SavedStepInvariant(TransitionLedger ledger) {
     this.ledger = ledger;
@@ -71,13 +77,24 @@ final class SavedStepInvariant implements Invariant {
         completionsByStep.put(step.getScheduledStepsHash(), transition);
       } else if (record.hasFailedStep() && event.hasActivityTaskFailedEventAttributes()) {
         long scheduledEventId = event.getActivityTaskFailedEventAttributes().getScheduledEventId();
-        failuresByStep.put(
+        RunEvent step = getEvent(transition, index, scheduledEventId);
+        checkSalvagedFailure(transition, step, record.getFailedStep());
+        failuresByStep.put(step.getScheduledStepsHash(), transition);
+      } else if (record.hasActivityAttemptReleased()) {
+        long scheduledEventId = record.getActivityAttemptReleased().getScheduledEventId();
+        releasedSteps.add(getEvent(transition, index, scheduledEventId).getScheduledStepsHash());
+      } else if (record.hasActivityModified()
+          && transition.getTransition().getConfirmation()
+              != Confirmation.CONFIRMATION_UNSPECIFIED) {
+        long scheduledEventId = record.getActivityModified().getScheduledEventId();
+        changesByStep.put(
             getEvent(transition, index, scheduledEventId).getScheduledStepsHash(), transition);
       } else if (record.hasActivityAttemptStarted() && !isSalvage(transition, index)) {
         long scheduledEventId = record.getActivityAttemptStarted().getScheduledEventId();
         RunEvent step = getEvent(transition, index, scheduledEventId);
         checkNotSaved(transition, step);
         checkNotFailed(transition, step);
+        startsByStep.put(step.getScheduledStepsHash(), transition);
       }
     }
   }
@@ -107,20 +124,54 @@ final class SavedStepInvariant implements Invariant {
     }
   }
 
-  /** A branch that has started an attempt since the failure continues with its own attempts. */
+  /**
+   * A site keeps the last failure of a step. A branch continues with its own attempts if it has
+   * started one, or an operator has changed the activity, since its fork from that failure.
+   */
   private void checkNotFailed(StoredTransition dispatch, RunEvent step) {
     long stepHash = step.getScheduledStepsHash();
-    long lastStartVersion = lastStartVersionsByStep.getOrDefault(stepHash, 0L);
-    for (StoredTransition failure : failuresByStep.get(stepHash)) {
-      verify(
-          lastStartVersion > failure.getVersion() || !failure.wasKnownBefore(dispatch),
-          "%s starts %s, although %s stores its failure in %s",
-          dispatch,
-          step,
-          dispatch.getOriginSite(),
-          failure);
+    StoredTransition failure =
+        failuresByStep.get(stepHash).stream()
+            .filter(each -> each.wasKnownBefore(dispatch))
+            .max(Comparator.comparingLong(StoredTransition::getVersion))
+            .orElse(null);
+    if (failure == null) {
+      return;
     }
-    lastStartVersionsByStep.merge(stepHash, dispatch.getVersion(), Math::max);
+    List<StoredTransition> ownTransitions =
+        dispatch.getBranch().stream().filter(each -> !failure.descendsFrom(each)).toList();
+    // The state has only the version under which a failed attempt started.
+    boolean canHaveOwnAttempt =
+        startsByStep.get(stepHash).stream()
+            .filter(dispatch::descendsFrom)
+            .anyMatch(
+                start ->
+                    ownTransitions.stream()
+                        .anyMatch(own -> own.getVersion() == start.getVersion()));
+    verify(
+        canHaveOwnAttempt
+            || changesByStep.get(stepHash).stream().anyMatch(ownTransitions::contains),
+        "%s starts %s, although %s stores its failure in %s",
+        dispatch,
+        step,
+        dispatch.getOriginSite(),
+        failure);
+  }
+
+  /** A released attempt has reached no worker, and leaves no trace in the state. */
+  private void checkSalvagedFailure(StoredTransition salvage, RunEvent step, StepReceipt receipt) {
+    StoredTransition origin = salvage.getTree().findTransition(receipt.getResultOriginId());
+    if (origin == null || releasedSteps.contains(step.getScheduledStepsHash())) {
+      return;
+    }
+    for (StoredTransition start : startsByStep.get(step.getScheduledStepsHash())) {
+      verify(
+          !salvage.descendsFrom(start) || origin.descendsFrom(start),
+          "%s ends the attempt of %s with the failure of %s, whose branch lacks that attempt",
+          salvage,
+          start,
+          origin);
+    }
   }
 
   /** A simulated worker's result starts with its input and "@". */

@@ -34,6 +34,7 @@ final class RandomSimulationTest {
           "calls.updates-with-start",
           "failover.forced",
           "history.children",
+          "history.failbacks",
           "history.forks",
           "history.heartbeats-purged",
           "history.inputs-reinjected",
