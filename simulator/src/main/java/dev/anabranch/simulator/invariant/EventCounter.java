@@ -13,6 +13,7 @@ import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PatchScheduleResponse;
 import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.UpdateScheduleResponse;
 import java.util.HashSet;
@@ -36,6 +37,9 @@ public final class EventCounter implements Invariant {
   public void observeCall(CallRecord call) {
     if (call.request() instanceof DeleteWorkflowExecutionRequest request) {
       workflowIdsWithDeleteRequest.add(request.getWorkflowExecution().getWorkflowId());
+    }
+    if (call.request() instanceof RespondActivityTaskCompletedByIdRequest) {
+      counts.add("calls.reports-by-id");
     }
     switch (call.response()) {
       case QueryWorkflowResponse _ -> counts.add("calls.queries");

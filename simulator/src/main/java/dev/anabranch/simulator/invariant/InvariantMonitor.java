@@ -156,6 +156,7 @@ public final class InvariantMonitor implements WorkerListener {
         List.of(
             new FinalRefusalInvariant(writes),
             new RefusedResultInvariant(ledger),
+            new ReportByIdInvariant(),
             new StoppedWorkflowInvariant(ledger, writes),
             new DispatchBarrierInvariant(ledger, writes),
             new StrandedStartInvariant(ledger, writes),

@@ -36,6 +36,12 @@ final class ActivityExecutor {
     if (rival != null) {
       // By chance, a delayed result of the other branch almost never arrives during this attempt.
       reportOutcome(rival, getStep(rival));
+      if (getStep(rival).dependsOnSignals() && !rival.getInput().equals(task.getInput())) {
+        channel.sendCall(
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
+            RivalTasks.createReportById(rival),
+            ApiChannel.CALL_TIMEOUT);
+      }
     }
     Step.RunActivities step = getStep(task);
     continueTask(task, step, step.duration());

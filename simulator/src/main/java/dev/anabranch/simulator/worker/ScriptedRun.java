@@ -7,11 +7,13 @@ import dev.anabranch.simulator.worker.ScriptRegistry.Position;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +133,7 @@ final class ScriptedRun {
               .mapToObj(
                   index ->
                       Commands.createScheduleActivity(
-                          stepId + "-" + index,
+                          createActivityId(stepId + "-" + index, activities),
                           position.formatPosition() + ":" + index + ":" + computeSignalHash(),
                           activities.duration(),
                           requestsEagerActivities))
@@ -160,6 +162,12 @@ final class ScriptedRun {
       case Step.SendSignal signal ->
           List.of(Commands.createSendSignal(signal, workflowId + "/" + stepId));
     };
+  }
+
+  private static String createActivityId(String name, Step.RunActivities activities) {
+    return activities.dependsOnSignals()
+        ? UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).toString()
+        : name;
   }
 
   private boolean needsFurtherCommand() {

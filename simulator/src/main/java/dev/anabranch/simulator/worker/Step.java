@@ -23,7 +23,8 @@ public sealed interface Step {
    *
    * @param failureCount how many attempts of each activity fail before one succeeds
    * @param dependsOnSignals whether the input contains the signals received so far, which makes
-   *     this and all later steps differ between branches with different signals
+   *     this and all later steps differ between branches with different signals. The IDs are then
+   *     name-based UUIDs, as in the Java SDK
    */
   record RunActivities(int count, Duration duration, int failureCount, boolean dependsOnSignals)
       implements Step {}
