@@ -21,6 +21,9 @@
   A report by activity ID that names the last, closed run is acknowledged if that run has the same outcome (K16, K63).
 - **Options.** Keeping `NOT_FOUND`, and storing the refusal to prevent the salvage, would run a step again at a site that holds its result, which breaks promise 1.
   `UNAVAILABLE` for the whole lag window is simpler, but each stale attempt would hold a worker's slot for the SDK's whole retry period.
+- **A wrong first attempt.** A report by activity ID was also acknowledged if an equal result had been salvaged, or was the closed run's last result with that ID. A tester (a model) got OK
+  for a second step with that ID and an equal result, which nothing saved. Now the run must have closed without using the ID again. So a report by ID gets `UNAVAILABLE` until
+  its result is salvaged, and then `NOT_FOUND` like any saved one (K16).
 - **Tests.** `RepeatedForkTest` (`retryOfALostResult...`, `retryByActivityId...`, `strandedResultIsRefused...`), `RetriedActivityReportTest`, `RefusedResultInvariant`, and
   `WinningBranchDispatchInvariant` without its exception.
 - **Cost in availability.** After a forced or automatic failover, the report of an attempt that the winner does not run gets `UNAVAILABLE` instead of `NOT_FOUND`. That lasts until the

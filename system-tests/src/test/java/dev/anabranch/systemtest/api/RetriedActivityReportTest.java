@@ -148,6 +148,18 @@ class RetriedActivityReportTest {
     assertThat(countResults()).isOne();
   }
 
+  @Test
+  void resultByIdIsRefusedIfTheClosedRunHasUsedTheIdAgain() {
+    startActivity();
+    String runId =
+        east.describeRun(WORKFLOW_ID, "").getWorkflowExecutionInfo().getExecution().getRunId();
+    assertThat(completeActivityById(runId, "receipt")).isEqualTo(Code.OK);
+    startActivity(worker);
+    east.terminateWorkflow(WORKFLOW_ID);
+
+    assertThat(completeActivityById(runId, "receipt")).isEqualTo(Code.NOT_FOUND);
+  }
+
   private Code completeActivityById() {
     return completeActivityById("", "receipt");
   }

@@ -81,7 +81,7 @@ class RepeatedForkTest extends StrandedTailFixture {
   }
 
   @Test
-  void retryByActivityIdIsAcknowledgedOnlyOnceItIsSalvaged() {
+  void retryByActivityIdIsNotRefusedBeforeItIsSalvaged() {
     scheduleCharges(east, "x");
     var charge = startCharge(east);
     completeCharge(east, charge);
@@ -104,7 +104,8 @@ class RepeatedForkTest extends StrandedTailFixture {
 
     completeTask(central, pollWorkflowTask(central), CHARGE);
 
-    report.run();
+    // As for any saved result: the report could be meant for the next activity with this ID.
+    assertThat(catchApiException(report).getCode()).isEqualTo(Code.NOT_FOUND);
     assertThat(getStepResults(central)).containsExactly("x@east");
   }
 

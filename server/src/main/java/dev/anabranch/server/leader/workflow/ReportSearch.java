@@ -8,6 +8,7 @@ import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.activity.ReportedOutcomes;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -18,6 +19,7 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.store.WorkflowRows;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,8 +119,8 @@ record ReportSearch(
   }
 
   /**
-   * An activity ID can be used again, so an equal outcome proves a repeat only if it was salvaged,
-   * or if the report names a run that has closed.
+   * An activity ID can be used again, so an equal outcome proves a repeat only if the report names
+   * a run that has closed, and that outcome is of its last activity with the ID.
    */
   private Verdict findByActivityId() {
     Verdict verdict = new Refused(/* isContested= */ false);
@@ -126,14 +128,15 @@ record ReportSearch(
       CompletedStep step =
           findLastStep(loser, loser.findForkPoint(getWinner()), this::hasReportedId);
       if (step != null && ReportedOutcomes.matchesStep(report, step)) {
-        verdict = combineVerdicts(verdict, findUse(loser, step));
+        Verdict use = findUse(loser, step);
+        verdict = use instanceof Saved ? verdict : combineVerdicts(verdict, use);
       }
     }
     boolean namesCurrentRun = token.getRunId().equals(getRun().getRunId());
     AwaitedTails possibleHolders =
         namesCurrentRun ? tails.selectFromVersion(getMinRunVersion(getRun())) : tails;
     boolean namesClosedRun = namesCurrentRun && snapshot.state().hasRun() && !isRunOpen();
-    if (verdict instanceof Saved || (possibleHolders.isEmpty() && !namesClosedRun)) {
+    if (possibleHolders.isEmpty() && !namesClosedRun) {
       return verdict;
     }
     CompletedStep outcome = null;
@@ -141,7 +144,10 @@ record ReportSearch(
         || (isRunOpen() && Activities.findActivityById(getRun(), token.getActivityId()) == null)) {
       outcome = findLastStep(getWinner(), getRun().getFirstTransitionId(), this::hasReportedId);
     }
-    if (namesClosedRun && outcome != null && ReportedOutcomes.matchesStep(report, outcome)) {
+    if (namesClosedRun
+        && outcome != null
+        && ReportedOutcomes.matchesStep(report, outcome)
+        && !isIdReusedAfter(outcome)) {
       return new Saved(getSavingId(outcome));
     }
     if (outcome != null || namesClosedRun) {
@@ -161,6 +167,20 @@ record ReportSearch(
     return possibleHolders.canWinOver(getWinner().getTipId()) || canSalvage
         ? new Undecided()
         : combineVerdicts(verdict, new Refused(/* isContested= */ true));
+  }
+
+  private boolean isIdReusedAfter(CompletedStep outcome) {
+    long eventId = ReportedOutcomes.getScheduledEventId(outcome);
+    return countScheduledSteps(
+            getWinner().getRangesFrom(getSavingId(outcome)),
+            outcome.getRunId(),
+            event ->
+                event.getEventId() > eventId
+                    && event
+                        .getActivityTaskScheduledEventAttributes()
+                        .getActivityId()
+                        .equals(token.getActivityId()))
+        > 0;
   }
 
   /** Returns a lower bound on the failover version of every start of a run with this ID. */
@@ -197,20 +217,21 @@ record ReportSearch(
       return true;
     }
     long eventId = ReportedOutcomes.getScheduledEventId(lostStep);
-    return countScheduledSteps(getWinner(), forkId, runId, Long.MAX_VALUE)
-        < countScheduledSteps(loser, forkId, runId, eventId);
+    return countScheduledSteps(getWinner().getRangesAfter(forkId), runId, _ -> true)
+        < countScheduledSteps(
+            loser.getRangesAfter(forkId), runId, event -> event.getEventId() <= eventId);
   }
 
   private long countScheduledSteps(
-      Branch branch, TransitionId forkId, String runId, long maxEventId) {
+      List<TransitionRange> ranges, String runId, Predicate<HistoryEvent> filter) {
     long[] stepCount = {0};
     rows.scanTransitions(
-        branch.getRangesAfter(forkId),
+        ranges,
         transition -> {
           stepCount[0] +=
               Transitions.getEvents(transition, runId).stream()
-                  .filter(event -> event.hasActivityTaskScheduledEventAttributes())
-                  .filter(event -> event.getEventId() <= maxEventId)
+                  .filter(HistoryEvent::hasActivityTaskScheduledEventAttributes)
+                  .filter(filter)
                   .count();
           return true;
         });
