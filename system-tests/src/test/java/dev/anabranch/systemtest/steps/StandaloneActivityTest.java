@@ -86,6 +86,24 @@ class StandaloneActivityTest extends ThreeSiteFixture {
   }
 
   @Test
+  void runThatAStartHasJoinedIsNotReplacedByItsStrandedAttempt() {
+    String runId = startActivity(east, createStart("first")).getRunId();
+    scenario.awaitReplication();
+    east.holdReplication();
+    completeTask(east, pollActivityTask(east), "accepted");
+    var useExisting =
+        createStart("second")
+            .setIdConflictPolicy(ActivityIdConflictPolicy.ACTIVITY_ID_CONFLICT_POLICY_USE_EXISTING);
+    startActivity(east, useExisting);
+    central.getClient().failOverByForce();
+
+    assertThat(startActivity(central, useExisting).getRunId()).isEqualTo(runId);
+
+    finishScenario();
+    assertThat(describeActivity(central).getRunId()).isEqualTo(runId);
+  }
+
+  @Test
   void startDelayPrecedesTheTimeouts() {
     startActivity(
         east,

@@ -32,8 +32,13 @@ final class StandaloneActivityHandlers {
     return new StartLookup(call, request.getRequestId())
         .decideStart(
             (update, table) ->
-                StandaloneActivityStarter.startActivity(
-                    update.getDecision(), request, ActivityIndex.createIndexFields(request), table))
+                StartLookup.claimJoinedRun(
+                    update.getDecision(),
+                    StandaloneActivityStarter.startActivity(
+                        update.getDecision(),
+                        request,
+                        ActivityIndex.createIndexFields(request),
+                        table)))
         .thenApply(
             result ->
                 StartActivityExecutionResponse.newBuilder()

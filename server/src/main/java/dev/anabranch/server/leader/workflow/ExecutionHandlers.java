@@ -81,11 +81,8 @@ final class ExecutionHandlers {
       RequestTable table) {
     Decision decision = update.getDecision();
     String eagerVersionId = VersionIds.fromOptions(request.getEagerWorkerDeploymentOptions());
-    StartResult result = StartHandler.startWorkflow(decision, request, table);
-    if (!result.started() && decision.hasOpenRun()) {
-      // The run that the client is given must not turn out to have closed before the request.
-      decision.claimVersion();
-    }
+    StartResult result =
+        StartLookup.claimJoinedRun(decision, StartHandler.startWorkflow(decision, request, table));
     var response =
         StartWorkflowExecutionResponse.newBuilder()
             .setRunId(result.runId())

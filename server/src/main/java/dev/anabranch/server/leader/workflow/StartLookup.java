@@ -7,6 +7,7 @@ import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartIndex;
 import dev.anabranch.engine.run.StartResult;
+import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.RunFate;
@@ -32,6 +33,14 @@ public record StartLookup(LeaderCall call, String requestId) {
   public <R> CompletableFuture<R> decideStart(
       BiFunction<WorkflowTransaction, RequestTable, R> handler) {
     return call.isRetry() ? decideAfterScan(handler) : decideWithEntry(null, handler);
+  }
+
+  /** Returns {@code result}, whose run must not turn out to have closed before the request. */
+  public static StartResult claimJoinedRun(Decision decision, StartResult result) {
+    if (!result.started() && decision.hasOpenRun()) {
+      decision.claimVersion();
+    }
+    return result;
   }
 
   /** Returns the result that the request has had on the winning branch. */
