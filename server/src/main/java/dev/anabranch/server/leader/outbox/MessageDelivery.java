@@ -11,6 +11,7 @@ import dev.anabranch.engine.reconciliation.OrphanInputs;
 import dev.anabranch.engine.request.RequestReceipts;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.run.StartIndex;
 import dev.anabranch.engine.run.StopMarkers;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
@@ -31,6 +32,7 @@ import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.leader.orphan.AncestorClient;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.partition.entry.InputLookup;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -213,7 +215,7 @@ final class MessageDelivery {
   /** Reads the child that a start has created before, or the run that the message names. */
   private CompletableFuture<Optional<RunState>> findAddressedRun() {
     return switch (message.getBodyCase()) {
-      case CHILD_START -> findLastRun(message.getId());
+      case CHILD_START -> findLastRunOfChild();
       case CHILD_RESULT_EVENT -> findRun(message.getTarget().getRunId());
       case REQUEST_EVENT ->
           isCancellationOfRun()
@@ -420,6 +422,22 @@ final class MessageDelivery {
       }
     }
     return response.build();
+  }
+
+  /** The request table names the last reset of a child whose ID another chain has taken. */
+  private CompletableFuture<Optional<RunState>> findLastRunOfChild() {
+    return findRun(message.getId())
+        .thenCompose(
+            firstRun ->
+                firstRun.isEmpty() || Runs.isOpen(firstRun.get())
+                    ? completedFuture(firstRun)
+                    : partition
+                        .readRows(
+                            key,
+                            rows ->
+                                StartIndex.findLastOriginRunId(
+                                    firstRun.get(), InputLookup.openTable(rows)))
+                        .thenCompose(this::findLastRun));
   }
 
   /** Follows the chain that starts at {@code runId} to its last run. */
