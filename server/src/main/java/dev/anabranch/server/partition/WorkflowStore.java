@@ -48,6 +48,7 @@ public final class WorkflowStore implements Partition {
   private final HeadOperations heads;
   private final OperationQueues queues;
   private final TransitionPipeline pipeline;
+  private final UpdateHolds holds;
   private final TimerService timerService;
   private final HistoryReader historyReader;
   private final LoadQueue loadQueue;
@@ -79,6 +80,7 @@ public final class WorkflowStore implements Partition {
     writer.addListener((change, _) -> context.getStepMetrics().recordOutcomes(change));
     heads = new HeadOperations(session, writer, headWriter);
     queues = new OperationQueues(session, context, cache, writer);
+    holds = new UpdateHolds(session);
     pipeline = new TransitionPipeline(session, context, replication, queues, writer);
     timerService = new TimerService(this, timerIndex);
     historyReader = new HistoryReader(this);
@@ -99,6 +101,7 @@ public final class WorkflowStore implements Partition {
   public void close() {
     context.addSessions(-1);
     queues.close();
+    holds.close();
     waiters.close();
     pacer.close();
     loadQueue.close();
@@ -230,7 +233,10 @@ public final class WorkflowStore implements Partition {
   @Override
   public <R> CompletableFuture<R> updateWorkflow(
       WorkflowKey key, List<String> inputIds, Function<WorkflowTransaction, R> handler) {
-    return pipeline.updateWorkflow(key, inputIds, handler);
+    CompletableFuture<Void> hold = holds.findHold(key);
+    return hold == null
+        ? pipeline.updateWorkflow(key, inputIds, handler)
+        : hold.thenCompose(_ -> updateWorkflow(key, inputIds, handler));
   }
 
   @Override
@@ -308,6 +314,11 @@ public final class WorkflowStore implements Partition {
   @Override
   public void addDecisionHook(DecisionHook hook) {
     pipeline.addHook(hook);
+  }
+
+  @Override
+  public Runnable holdUpdates(WorkflowKey key) {
+    return holds.holdUpdates(key);
   }
 
   @Override

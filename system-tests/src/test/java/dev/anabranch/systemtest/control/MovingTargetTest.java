@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
 import dev.anabranch.simulator.client.RequestFactory;
+import dev.anabranch.simulator.environment.BackgroundTaskHold;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.worker.Step;
+import dev.anabranch.simulator.worker.WorkerOptions;
 import dev.anabranch.systemtest.fixture.ManualTasks;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.temporal.api.command.v1.Command;
@@ -16,9 +18,14 @@ import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A control operation waits once for a start, however quickly runs and chains follow. */
+/** A request ends after a few round trips, however quickly its workflow moves on. */
 class MovingTargetTest extends PaymentFixture {
   private static final Duration ROUND_TRIP = Duration.ofMillis(150);
   private static final Duration START_INTERVAL = Duration.ofMillis(10);
@@ -91,6 +98,87 @@ class MovingTargetTest extends PaymentFixture {
     assertThat(close).isCompletedWithValue(Code.OK);
     assertThat(describeRun(east, "").getStatus())
         .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED);
+  }
+
+  @Test
+  void resetSucceedsWhileSignalsArriveDuringEachRead() {
+    String runId = startReplicatedWithWorker(AWAIT_RELEASE);
+    CompletableFuture<Code> code =
+        sendAttempt(
+            east,
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            requests.createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 4));
+    List<CompletableFuture<Code>> signalCodes = new ArrayList<>();
+
+    for (int readCount = 0; readCount < 2; readCount++) {
+      BackgroundTaskHold read =
+          east.getNodes().getFirst().getMachine().holdBackgroundTask("HistoryReader");
+      scenario.waitUntil("a read of the history", read::hasTask);
+      signalCodes.add(
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+              requests.createSignal(WORKFLOW_ID, "note")));
+      scenario.runFor(Duration.ofMillis(100));
+      read.releaseTask();
+    }
+    BackgroundTaskHold thirdRead =
+        east.getNodes().getFirst().getMachine().holdBackgroundTask("HistoryReader");
+    scenario.runFor(ROUND_TRIP.multipliedBy(2));
+
+    assertThat(code).isCompletedWithValue(Code.OK);
+    assertThat(thirdRead.hasTask()).isFalse();
+    assertThat(signalCodes).allMatch(each -> each.getNow(Code.UNKNOWN) == Code.OK);
+    scenario.awaitReplication();
+    assertThat(getSignals(central)).hasSize(2);
+  }
+
+  @Test
+  void coreWorkerAnswersAQueryBetweenShortSteps() {
+    east.startWorker(WorkerOptions.CORE);
+    east.getClient()
+        .startWorkflow(WORKFLOW_ID, Collections.nCopies(100, SHORT_SLEEP).toArray(Step[]::new));
+
+    scenario.runFor(ROUND_TRIP.plusMillis(15));
+
+    CompletableFuture<Code> code =
+        sendAttempt(
+            east, WorkflowServiceGrpc.getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
+    scenario.runFor(ROUND_TRIP.multipliedBy(2));
+
+    assertThat(code).isCompletedWithValue(Code.OK);
+  }
+
+  @Test
+  void queryTravelsWithTheFirstTaskOfTheNextRun() {
+    ManualTasks.startWorkflow(scenario, WORKFLOW_ID, RequestFactory.TASK_QUEUE.getName());
+    PollWorkflowTaskQueueResponse firstTask = pollWorkflowTask(east);
+    east.getClient()
+        .getChannel()
+        .sendCall(
+            WorkflowServiceGrpc.getQueryWorkflowMethod(),
+            requests.createQuery(WORKFLOW_ID),
+            Duration.ofSeconds(10));
+    var nextTask =
+        sendCall(
+            east,
+            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+            PollWorkflowTaskQueueRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskQueue(RequestFactory.TASK_QUEUE)
+                .build());
+    scenario.runFor(START_INTERVAL);
+
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+            RespondWorkflowTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(firstTask.getTaskToken())
+                .addCommands(ManualTasks.createContinueAsNew())
+                .build());
+
+    assertThat(scenario.getScheduler().awaitResult(nextTask).getQueriesMap()).hasSize(1);
   }
 
   private void continueChild() {

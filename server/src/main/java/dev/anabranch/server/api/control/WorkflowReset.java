@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one reset at the partition leader. It reads the base run and its successors, and then
- * decides, provided that no input has entered their histories in between.
+ * decides, provided that no input has entered their histories in between. Its retry holds the
+ * workflow's updates while it reads.
  *
  * <p>Continue-as-new passes state on, so the reset run gets the inputs of those successors again. A
  * retry or a cron run starts afresh, and what it has handled must not be repeated. From the first
@@ -74,6 +75,8 @@ final class WorkflowReset {
   }
 
   private CompletableFuture<String> resetRun(String baseRunId) {
+    Runnable releaseHold =
+        call.isRetry() ? call.getPartition().holdUpdates(call.getKey()) : () -> {};
     return readRun(
             baseRunId,
             (run, event) ->
@@ -85,10 +88,13 @@ final class WorkflowReset {
                     .thenCompose(this::readAbandonedRuns)
                     .thenCompose(last -> readSignalsOfEarlierResets(base, last))
                     .thenCompose(
-                        last ->
-                            call.updateWorkflow(
-                                List.of(InputIds.forStart(request.getRequestId())),
-                                update -> decideReset(update, base, last))));
+                        last -> {
+                          releaseHold.run();
+                          return call.updateWorkflow(
+                              List.of(InputIds.forStart(request.getRequestId())),
+                              update -> decideReset(update, base, last));
+                        }))
+        .whenComplete((_, _) -> releaseHold.run());
   }
 
   /** Collects the events of the runs that continued from {@code history}, and returns the last. */

@@ -136,11 +136,16 @@ final class PendingQuery {
     return isWritable;
   }
 
-  /** Returns whether a workflow task of {@code runId} that starts now must carry this query. */
+  /**
+   * Returns whether a workflow task of {@code runId} that starts now must carry this query. Such a
+   * task outdates what the query has read, and a workflow can start tasks faster than it can wait.
+   */
   boolean awaitsWorkflowTask(String runId) {
-    return phase == Phase.AWAITING_WORKFLOW_TASK
-        ? run.getRunId().equals(runId)
-        : phase == Phase.OFFERED && isSupersededBy(runId);
+    return switch (phase) {
+      case AWAITING_WORKFLOW_TASK, AWAITING_CONFIRMATION, OFFERED ->
+          namesCurrentRun() || run.getRunId().equals(runId);
+      case READING, DISPATCHED, ANSWERED -> false;
+    };
   }
 
   private boolean namesCurrentRun() {
