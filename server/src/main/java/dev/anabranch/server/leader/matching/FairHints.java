@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -39,15 +40,22 @@ final class FairHints {
   /** A leader with many lanes renews their hints only by a scan. */
   private static final Duration KEYED_HINT_LIFETIME = Duration.ofMinutes(5);
 
+  /** The objects of a hint, of its entry and of its lane. */
+  private static final int HINT_OVERHEAD_BYTES = 400;
+
   private static final Comparator<Lane> TURN_ORDER =
       Comparator.<Lane>comparingDouble(lane -> lane.turnTime)
           .thenComparingLong(lane -> lane.sequence);
 
   private final ToDoubleFunction<TaskHint> weights;
   private final NavigableMap<Integer, Level> levelsByPriority = new TreeMap<>();
+  private final HintMemory memory;
   private int hintCount;
+  private long byteCount;
   private int laneCount;
   private long nextSequence;
+
+  private record Offer(long timeNanos, int byteCount) {}
 
   private static final class Level {
     final Map<String, Lane> lanesByKey = new LinkedHashMap<>();
@@ -59,7 +67,7 @@ final class FairHints {
   }
 
   private static final class Lane {
-    final NavigableMap<TaskHint, Long> offerNanosByHint = new TreeMap<>(TaskHints.ORDER);
+    final NavigableMap<TaskHint, Offer> offersByHint = new TreeMap<>(TaskHints.ORDER);
     double turnTime;
 
     /** The distance of turnTime from the lane's previous turn. */
@@ -68,8 +76,13 @@ final class FairHints {
     long sequence;
   }
 
-  FairHints(ToDoubleFunction<TaskHint> weights) {
+  FairHints(ToDoubleFunction<TaskHint> weights, HintMemory memory) {
     this.weights = weights;
+    this.memory = memory;
+  }
+
+  long getByteCount() {
+    return byteCount;
   }
 
   int getCount() {
@@ -80,8 +93,9 @@ final class FairHints {
     return hintCount == 0;
   }
 
-  void addHint(TaskHint hint, long nowNanos) {
-    insertHint(hint, nowNanos, /* restoresTurn= */ false);
+  /** Returns false if there are too many lanes for that of {@code hint}. */
+  boolean addHint(TaskHint hint, long nowNanos) {
+    return insertHint(hint, nowNanos, /* restoresTurn= */ false);
   }
 
   /** Adds a hint of {@link #takeHint} again, and gives its lane the turn back. */
@@ -96,7 +110,7 @@ final class FairHints {
   @Nullable TaskHint takeHint(Predicate<TaskHint> gate) {
     for (Level level : levelsByPriority.values()) {
       for (Lane lane = level.turns.pollFirst(); lane != null; lane = level.turns.pollFirst()) {
-        TaskHint hint = lane.offerNanosByHint.firstKey();
+        TaskHint hint = lane.offersByHint.firstKey();
         if (gate.test(hint)) {
           endTurn(level, lane, hint);
           return hint;
@@ -125,7 +139,7 @@ final class FairHints {
   void updateWeights() {
     for (Level level : levelsByPriority.values()) {
       for (Lane lane : level.lanesByKey.values()) {
-        double stride = getStride(lane.offerNanosByHint.firstKey());
+        double stride = getStride(lane.offersByHint.firstKey());
         if (stride != lane.stride) {
           level.turns.remove(lane);
           lane.turnTime += stride - lane.stride;
@@ -139,35 +153,63 @@ final class FairHints {
   void removeHint(TaskHint hint) {
     Level level = levelsByPriority.get(hint.getPriority());
     Lane lane = level == null ? null : level.lanesByKey.get(hint.getFairnessKey());
-    if (level != null && lane != null && lane.offerNanosByHint.remove(hint) != null) {
-      hintCount--;
-      if (lane.offerNanosByHint.isEmpty()) {
+    if (level != null && lane != null) {
+      releaseOffer(lane.offersByHint.remove(hint));
+      if (lane.offersByHint.isEmpty()) {
         removeLane(level, lane, hint);
       }
     }
   }
 
-  /** Also trims the lanes that have grown beyond their share. Returns whether it removed a hint. */
-  boolean removeExpiredHints(long nowNanos) {
+  /** Also trims the lanes that have grown beyond their share. Returns how many hints it removed. */
+  int removeExpiredHints(long nowNanos) {
     int previousCount = hintCount;
     removeFromLanes(
         lane -> {
           Duration lifetime =
-              lane.offerNanosByHint.firstKey().getFairnessKey().isEmpty()
+              lane.offersByHint.firstKey().getFairnessKey().isEmpty()
                   ? HINT_LIFETIME
                   : KEYED_HINT_LIFETIME;
-          lane.offerNanosByHint.values().removeIf(nanos -> nowNanos - nanos > lifetime.toNanos());
+          removeOffers(lane, (_, offer) -> nowNanos - offer.timeNanos() > lifetime.toNanos());
           trimLane(lane);
         });
-    return hintCount < previousCount;
+    return previousCount - hintCount;
+  }
+
+  /**
+   * Drops hints until at most {@code maxBytes} remain, and returns their number. Lower priorities
+   * go first. Within one, the lanes are shortened, and then those with the latest turns are
+   * removed.
+   */
+  int dropHintsAbove(long maxBytes) {
+    int previousCount = hintCount;
+    for (Level level : List.copyOf(levelsByPriority.reversed().values())) {
+      if (byteCount <= maxBytes) {
+        break;
+      }
+      List<Lane> lanes = new ArrayList<>(level.lanesByKey.values());
+      // A blocked lane can start no task, however early its turn is.
+      lanes.sort(
+          Comparator.<Lane, Boolean>comparing(level.turns::contains)
+              .thenComparing(TURN_ORDER.reversed()));
+      for (int laneSize = MAX_LANE_SIZE / 2; laneSize > 0 && byteCount > maxBytes; laneSize /= 2) {
+        for (Lane lane : lanes) {
+          while (lane.offersByHint.size() > laneSize && byteCount > maxBytes) {
+            releaseOffer(lane.offersByHint.pollLastEntry().getValue());
+          }
+        }
+      }
+      for (int index = 0; index < lanes.size() && byteCount > maxBytes; index++) {
+        removeHint(lanes.get(index).offersByHint.firstKey());
+      }
+    }
+    return previousCount - hintCount;
   }
 
   /** Removes and returns the hints that match {@code filter}. */
   List<TaskHint> removeHints(Predicate<TaskHint> filter) {
     List<TaskHint> hints = new ArrayList<>();
-    removeFromLanes(
-        lane ->
-            lane.offerNanosByHint.keySet().removeIf(hint -> filter.test(hint) && hints.add(hint)));
+    removeFromLanes(lane -> removeOffers(lane, (hint, _) -> filter.test(hint) && hints.add(hint)));
     return hints;
   }
 
@@ -177,18 +219,18 @@ final class FairHints {
     levelsByPriority.forEach(
         (priority, level) -> {
           for (Lane lane : level.lanesByKey.values()) {
-            times.merge(priority, lane.offerNanosByHint.firstKey().getReadyTimeMillis(), Math::min);
+            times.merge(priority, lane.offersByHint.firstKey().getReadyTimeMillis(), Math::min);
           }
         });
     return times;
   }
 
-  private void insertHint(TaskHint hint, long nowNanos, boolean restoresTurn) {
+  private boolean insertHint(TaskHint hint, long nowNanos, boolean restoresTurn) {
     Level level = levelsByPriority.get(hint.getPriority());
     Lane lane = level == null ? null : level.lanesByKey.get(hint.getFairnessKey());
     if (level == null || lane == null) {
       if (laneCount >= MAX_LANE_COUNT) {
-        return;
+        return false;
       }
       level = levelsByPriority.computeIfAbsent(hint.getPriority(), _ -> new Level());
       lane = new Lane();
@@ -201,18 +243,42 @@ final class FairHints {
       level.turns.remove(lane);
       scheduleTurn(level, lane, lane.turnTime - getStride(hint));
     }
-    hintCount -= lane.offerNanosByHint.size();
-    lane.offerNanosByHint.put(hint, nowNanos);
+    // A string takes up to two bytes per character.
+    var offer = new Offer(nowNanos, HINT_OVERHEAD_BYTES + 2 * hint.getSerializedSize());
+    hintCount++;
+    addBytes(offer.byteCount());
+    releaseOffer(lane.offersByHint.put(hint, offer));
     trimLane(lane);
-    hintCount += lane.offerNanosByHint.size();
+    return true;
+  }
+
+  private void removeOffers(Lane lane, BiPredicate<TaskHint, Offer> filter) {
+    for (var entries = lane.offersByHint.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<TaskHint, Offer> entry = entries.next();
+      if (filter.test(entry.getKey(), entry.getValue())) {
+        releaseOffer(entry.getValue());
+        entries.remove();
+      }
+    }
+  }
+
+  private void releaseOffer(@Nullable Offer offer) {
+    if (offer != null) {
+      hintCount--;
+      addBytes(-offer.byteCount());
+    }
+  }
+
+  private void addBytes(long delta) {
+    byteCount += delta;
+    memory.addBytes(delta);
   }
 
   private void endTurn(Level level, Lane lane, TaskHint hint) {
-    lane.offerNanosByHint.pollFirstEntry();
-    hintCount--;
+    releaseOffer(lane.offersByHint.pollFirstEntry().getValue());
     level.virtualTime = Math.max(level.virtualTime, lane.turnTime);
-    if (!lane.offerNanosByHint.isEmpty()) {
-      lane.stride = getStride(lane.offerNanosByHint.firstKey());
+    if (!lane.offersByHint.isEmpty()) {
+      lane.stride = getStride(lane.offersByHint.firstKey());
       scheduleTurn(level, lane, lane.turnTime + lane.stride);
       return;
     }
@@ -246,8 +312,8 @@ final class FairHints {
   }
 
   private void trimLane(Lane lane) {
-    while (lane.offerNanosByHint.size() > Math.min(MAX_LANE_SIZE, MAX_HINT_COUNT / laneCount)) {
-      lane.offerNanosByHint.pollLastEntry();
+    while (lane.offersByHint.size() > Math.min(MAX_LANE_SIZE, MAX_HINT_COUNT / laneCount)) {
+      releaseOffer(lane.offersByHint.pollLastEntry().getValue());
     }
   }
 
@@ -255,10 +321,8 @@ final class FairHints {
     for (Level level : levelsByPriority.values()) {
       for (Iterator<Lane> lanes = level.lanesByKey.values().iterator(); lanes.hasNext(); ) {
         Lane lane = lanes.next();
-        hintCount -= lane.offerNanosByHint.size();
         removal.accept(lane);
-        hintCount += lane.offerNanosByHint.size();
-        if (lane.offerNanosByHint.isEmpty()) {
+        if (lane.offersByHint.isEmpty()) {
           lanes.remove();
           level.turns.remove(lane);
           laneCount--;

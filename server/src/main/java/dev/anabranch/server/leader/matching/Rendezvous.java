@@ -14,20 +14,27 @@ import java.util.function.Function;
 
 /** The task queues for which this node acts as a rendezvous node. Thread-safe. */
 final class Rendezvous {
-  /** An evicted queue costs one announcement when it is next used. */
-  private static final int MAX_QUEUES_PER_LOOP = 50_000;
+  private static final int QUEUE_OVERHEAD_BYTES = 600;
 
   private final MatchingContext context;
-  private final List<SequencedMap<QueueKey, RendezvousQueue>> queuesByLoop = new ArrayList<>();
+  private final List<LoopQueues> queuesByLoop = new ArrayList<>();
 
   /** The versions of a queue have the same loop, and share its limits. */
   private final Map<QueueKey, QueueLimiter> limiters = new ConcurrentHashMap<>();
 
   Rendezvous(MatchingContext context) {
     this.context = context;
-    for (int index = 0; index < context.runtime().getDataLoops().size(); index++) {
-      queuesByLoop.add(BoundedMap.createLruMap(MAX_QUEUES_PER_LOOP));
+    int loopCount = context.runtime().getDataLoops().size();
+    for (int index = 0; index < loopCount; index++) {
+      queuesByLoop.add(new LoopQueues(context.runtime().getHeapBytes() / loopCount));
     }
+    context
+        .runtime()
+        .getMeterRegistry()
+        .gauge(
+            "anabranch.matching.offer.bytes",
+            queuesByLoop,
+            loops -> loops.stream().mapToLong(each -> each.hintMemory.getByteCount()).sum());
     context
         .transport()
         .subscribe(MatchingMethods.OFFER_TASKS, (source, offer) -> receiveOffer(offer));
@@ -63,12 +70,42 @@ final class Rendezvous {
   }
 
   private RendezvousQueue getQueue(QueueKey key) {
-    SequencedMap<QueueKey, RendezvousQueue> queues = queuesByLoop.get(context.getLoopIndex(key));
-    return queues.computeIfAbsent(
-        key, _ -> new RendezvousQueue(context, key, () -> getLimiter(key)));
+    return queuesByLoop.get(context.getLoopIndex(key)).getQueue(key);
   }
 
   private QueueLimiter getLimiter(QueueKey key) {
     return limiters.computeIfAbsent(key.removeVersion(), queue -> new QueueLimiter(context, queue));
+  }
+
+  /** The queues of one loop. An evicted queue costs one announcement when it is next used. */
+  private final class LoopQueues {
+    private final SequencedMap<QueueKey, RendezvousQueue> queues =
+        BoundedMap.createLruMap(Integer.MAX_VALUE);
+    private final HintMemory hintMemory;
+    private long freeBytes;
+
+    LoopQueues(long heapBytes) {
+      hintMemory = new HintMemory(heapBytes / 8);
+      freeBytes = heapBytes / 16;
+    }
+
+    RendezvousQueue getQueue(QueueKey key) {
+      RendezvousQueue queue = queues.get(key);
+      if (queue == null) {
+        freeBytes -= estimateBytes(key);
+        while (freeBytes < 0) {
+          freeBytes += estimateBytes(queues.pollFirstEntry().getKey());
+        }
+        queue = new RendezvousQueue(context, key, hintMemory, () -> getLimiter(key));
+        queues.put(key, queue);
+      }
+      return queue;
+    }
+
+    private static int estimateBytes(QueueKey key) {
+      return QUEUE_OVERHEAD_BYTES
+          + PollMemory.estimateBytes(key.name())
+          + PollMemory.estimateBytes(key.versionId());
+    }
   }
 }

@@ -38,12 +38,18 @@ final class RendezvousQueue {
   private static final int MAX_BATCH_SIZE = 64;
   private static final Backoff ANNOUNCE_BACKOFF =
       new Backoff(Duration.ofMillis(500), Duration.ofSeconds(16));
+  private static final Duration RELOAD_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_MISSING_HINT_COUNT = 65_536;
+
+  /** A reload finds a page of lanes in each partition, of which some can be on offer already. */
+  private static final int HINTS_PER_RELOAD = QueueScan.PAGE_SIZE / 4;
 
   private final MatchingContext context;
   private final QueueKey key;
   private final EventLoop loop;
   private final Supplier<QueueLimiter> limiterSupplier;
-  private final FairHints hints = new FairHints(this::getWeight);
+  private final FairHints hints;
+  private final HintMemory memory;
   private final SequencedMap<NodeId, IdleNode> idleNodes = new LinkedHashMap<>();
   private int rendezvousCount = 1;
   private TaskQueueSettings settings = TaskQueueSettings.getDefaultInstance();
@@ -57,13 +63,27 @@ final class RendezvousQueue {
   private boolean isRefillScheduled;
   private boolean isAnnouncing;
 
-  /** A leader with many lanes does not renew all offers, so the tasks of these can still wait. */
+  /**
+   * Expired and dropped hints. A leader with many lanes does not renew all, so their tasks can
+   * wait.
+   */
+  private int missingHintCount;
+
+  /** Requests one reload also while limits block the remaining hints. */
   private boolean hasExpiredHints;
+
+  private boolean isReloadScheduled;
 
   /** True from an announcement that found no worker until a fetch or the end of announcements. */
   private boolean isAbandoned;
 
-  RendezvousQueue(MatchingContext context, QueueKey key, Supplier<QueueLimiter> limiterSupplier) {
+  RendezvousQueue(
+      MatchingContext context,
+      QueueKey key,
+      HintMemory memory,
+      Supplier<QueueLimiter> limiterSupplier) {
+    this.memory = memory;
+    this.hints = new FairHints(this::getWeight, memory);
     this.limiterSupplier = limiterSupplier;
     this.context = context;
     this.key = key;
@@ -83,13 +103,18 @@ final class RendezvousQueue {
     returnHints(offer.getReturnedHintsList());
     offer.getWithdrawnHintsList().forEach(hints::removeHint);
     long nowNanos = context.getNowNanos();
-    offer.getHintsList().forEach(hint -> hints.addHint(hint, nowNanos));
+    offer.getHintsList().forEach(hint -> countMissingHints(hints.addHint(hint, nowNanos) ? 0 : 1));
     if (isAbandoned
         && idleNodes.isEmpty()
         && offer.getHintsList().stream().anyMatch(this::isSticky)) {
       redirectStickyTasks();
     }
     assignTasks();
+    memory.enforceCapacity();
+  }
+
+  void dropHintsAbove(long maxBytes) {
+    countMissingHints(hints.dropHintsAbove(maxBytes));
   }
 
   /** Returns tasks for {@code node}, and lists it as idle if they do not fill its polls. */
@@ -101,10 +126,6 @@ final class RendezvousQueue {
     int unfilledCount = request.getIdlePollCount() - batch.getHintsCount();
     if (unfilledCount > 0) {
       idleNodes.put(node, new IdleNode(unfilledCount));
-      if (hasExpiredHints) {
-        hasExpiredHints = false;
-        context.sendToSite(MatchingMethods.REPORT_FIRST_POLL, key.toProto());
-      }
       assignTasks();
     } else {
       idleNodes.remove(node);
@@ -243,6 +264,31 @@ final class RendezvousQueue {
     if (!hints.isEmpty() && !isAnnouncing) {
       announceTasks(ANNOUNCE_BACKOFF.minDelay());
     }
+    reloadMissingHints();
+  }
+
+  private void countMissingHints(int count) {
+    missingHintCount = Math.min(missingHintCount + count, MAX_MISSING_HINT_COUNT);
+  }
+
+  /** Makes the leaders load the queue's lanes, for as long as polls find no task. */
+  private void reloadMissingHints() {
+    boolean isNeeded = hints.isEmpty() ? missingHintCount > 0 : hasExpiredHints;
+    if (!isNeeded || idleNodes.isEmpty() || isReloadScheduled) {
+      return;
+    }
+    hasExpiredHints = false;
+    if (hints.isEmpty()) {
+      missingHintCount = Math.max(0, missingHintCount - HINTS_PER_RELOAD);
+    }
+    context.sendToSite(MatchingMethods.REPORT_FIRST_POLL, key.toProto());
+    isReloadScheduled = true;
+    loop.schedule(
+        RELOAD_INTERVAL,
+        () -> {
+          isReloadScheduled = false;
+          reloadMissingHints();
+        });
   }
 
   /** Workers that stay on a slow node get only the tasks that no other poll can take. */
@@ -285,8 +331,11 @@ final class RendezvousQueue {
 
   /** Tells every node of the site that tasks wait here, and repeats that while they do. */
   private void announceTasks(Duration interval) {
-    hasExpiredHints |= hints.removeExpiredHints(context.getNowNanos());
+    int expiredCount = hints.removeExpiredHints(context.getNowNanos());
+    hasExpiredHints |= expiredCount > 0;
+    countMissingHints(expiredCount);
     isAnnouncing = !hints.isEmpty();
+    memory.setHasHints(this, isAnnouncing);
     if (!isAnnouncing) {
       isAbandoned = false;
       return;
