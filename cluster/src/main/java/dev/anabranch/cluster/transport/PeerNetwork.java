@@ -25,7 +25,10 @@ public interface PeerNetwork extends AutoCloseable {
    */
   boolean send(NodeId target, TrafficClass trafficClass, int stripeIndex, ByteString frame);
 
-  /** Records where {@code peer} listens, as {@code HOST:PORT}. A configured address prevails. */
+  /**
+   * Records where {@code peer} listens, as {@code HOST:PORT}. A configured address prevails, unless
+   * the peer has moved away from it.
+   */
   default void learnAddress(NodeId peer, String address) {}
 
   /** Refuses peers that do not support the version that {@code formatVersion} returns. */

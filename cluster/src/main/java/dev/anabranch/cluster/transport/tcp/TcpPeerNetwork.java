@@ -73,6 +73,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
 
   private final ChannelGroup channels =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+  private final Map<NodeId, String> configuredAddresses;
   private final Map<NodeId, String> learnedAddresses = new ConcurrentHashMap<>();
   private final Map<LinkKey, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<NodeId, AtomicInteger> replicationFrameCounts = new ConcurrentHashMap<>();
@@ -90,6 +91,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
   public TcpPeerNetwork(TcpOptions options, ThreadedRuntime runtime, int transferThreadCount)
       throws IOException {
     this.options = options;
+    configuredAddresses = new ConcurrentHashMap<>(options.peerAddresses());
     this.handshake = new Handshake(options);
     this.loops = new PeerLoops(runtime, transferThreadCount);
     this.handshakeExecutor = runtime.getBackgroundExecutor();
@@ -148,7 +150,11 @@ public final class TcpPeerNetwork implements PeerNetwork {
 
   @Override
   public void learnAddress(NodeId peer, String address) {
-    learnedAddresses.put(peer, address);
+    String previous = learnedAddresses.put(peer, address);
+    // Any other configured address, such as a proxy's, is a route that the peer does not know.
+    if (previous != null && !previous.equals(address)) {
+      configuredAddresses.remove(peer, previous);
+    }
   }
 
   @Override
@@ -205,7 +211,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
   /** Returns a connection that is being dialed, or null if the peer's address is unknown. */
   @Nullable PeerConnection dialPeer(PeerLink link) {
     String address =
-        options.peerAddresses().getOrDefault(link.getPeer(), learnedAddresses.get(link.getPeer()));
+        configuredAddresses.getOrDefault(link.getPeer(), learnedAddresses.get(link.getPeer()));
     if (address == null) {
       return null;
     }

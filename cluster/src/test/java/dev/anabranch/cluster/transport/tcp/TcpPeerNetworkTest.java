@@ -71,6 +71,34 @@ final class TcpPeerNetworkTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dialsAConfiguredAddressUntilThePeerMovesAwayFromIt(boolean isProxy) throws Exception {
+    Endpoint configured = startEndpoint(SECOND, "example", 8, 0);
+    Endpoint moved = startEndpoint(SECOND, "example", 8, 0);
+    String configuredAddress = "localhost:" + configured.network.getListenAddress().getPort();
+    var options =
+        new TcpOptions(
+            FIRST,
+            "example",
+            SITES,
+            8,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Map.of(SECOND, configuredAddress),
+            4,
+            null);
+    Endpoint first = new Endpoint(new TcpPeerNetwork(options, runtime, 1));
+    networks.add(first.network);
+    first.network.start(first);
+    first.learnAddressOf(SECOND, isProxy ? startEndpoint(SECOND, "example", 8, 0) : configured);
+    first.learnAddressOf(SECOND, moved);
+    ByteString frame = ByteString.copyFromUtf8("frame");
+
+    first.network.send(SECOND, TrafficClass.CONTROL, 0, frame);
+
+    assertThat(takeEvent((isProxy ? configured : moved).receivedFrames)).isEqualTo(frame);
+  }
+
   @Test
   void refusesAPeerOnceItsIdIsRemoved() throws Exception {
     NodeId removedNode = new NodeId(FIRST.site(), "removed");
