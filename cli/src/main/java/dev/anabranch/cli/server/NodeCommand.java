@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -138,12 +139,31 @@ public final class NodeCommand {
       NodeRequest request = NodeRequest.newBuilder().setName(name).build();
       SiteStatus accepted =
           callAfterJoin(
-              stub -> call.apply(stub, request), returnAtOnce ? Duration.ZERO : joinTimeout);
+              stub -> requireRunning(call.apply(stub, request), requestedState),
+              returnAtOnce ? Duration.ZERO : joinTimeout);
       SiteStatus status = returnAtOnce ? accepted : waitForMoves(accepted, requestedState);
       output.print(status, writer -> printStatus(status, writer));
     }
 
-    /** Repeats {@code call} for up to {@code joinTimeout} while the site does not know the node. */
+    /** The site accepts a node that it knows as added, although its process may not run. */
+    private SiteStatus requireRunning(SiteStatus status, MemberState requestedState) {
+      if (requestedState == MemberState.MEMBER_STATE_ACTIVE
+          && !returnAtOnce
+          && hasNode(status, node -> !node.getLive())) {
+        throw Status.NOT_FOUND
+            .withDescription("node " + name + " is not running, or cannot reach the site")
+            .asRuntimeException();
+      }
+      return status;
+    }
+
+    private boolean hasNode(SiteStatus status, Predicate<MemberStatus> condition) {
+      return status.getNodesList().stream()
+          .filter(node -> node.getMember().getName().equals(name))
+          .anyMatch(condition);
+    }
+
+    /** Repeats {@code call} for up to {@code joinTimeout} until the node runs and has joined. */
     private SiteStatus callAfterJoin(
         Function<NodeServiceBlockingStub, SiteStatus> call, Duration joinTimeout) {
       long maxRetryCount = Math.ceilDiv(joinTimeout.toMillis(), POLL_INTERVAL.toMillis());
@@ -174,7 +194,7 @@ public final class NodeCommand {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         status = pollStatus(status);
       }
-      return status;
+      return requireRunning(status, requestedState);
     }
 
     /** The metadata leader can itself be moving, so an unavailable site is asked again. */
@@ -192,10 +212,7 @@ public final class NodeCommand {
 
     private boolean isSettled(SiteStatus status, MemberState requestedState) {
       if (requestedState == MemberState.MEMBER_STATE_LEAVING) {
-        return status.getNodesList().stream()
-            .map(MemberStatus::getMember)
-            .noneMatch(
-                member -> member.getName().equals(name) && member.getState() == requestedState);
+        return !hasNode(status, node -> node.getMember().getState() == requestedState);
       }
       return status.getMovingGroupCount() == 0 && status.getLeaderlessGroupCount() == 0;
     }

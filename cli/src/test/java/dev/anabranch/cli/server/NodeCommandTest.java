@@ -55,6 +55,15 @@ class NodeCommandTest {
     assertThat(result.errorOutput()).contains("no node east-5");
   }
 
+  @Test
+  void addFailsForAKnownNodeThatIsNotRunning() {
+    CommandResult result =
+        runCommand("node", "add", "east-2", "--join-timeout=500ms", getAddressOption());
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errorOutput()).contains("node east-2 is not running");
+  }
+
   @ParameterizedTest
   @CsvSource({"add, --no-wait", "drain, --json"})
   void otherChangesFailAtOnceForUnknownNode(String subcommand, String option) {
@@ -74,6 +83,13 @@ class NodeCommandTest {
 
     @Override
     public void addNode(NodeRequest request, StreamObserver<SiteStatus> response) {
+      if (request.getName().equals("east-2")) {
+        SiteStatus.Builder status = SiteStatus.newBuilder();
+        status.addNodesBuilder().setLive(false).getMemberBuilder().setName("east-2");
+        response.onNext(status.build());
+        response.onCompleted();
+        return;
+      }
       if (changeCount.incrementAndGet() == 1 || !request.getName().equals("east-4")) {
         response.onError(
             Status.NOT_FOUND.withDescription("no node " + request.getName()).asException());
