@@ -56,6 +56,50 @@ final class AwaitedNodeTest {
   }
 
   @Test
+  void namesTheAwaitedGlobalVotersOfASiteWithFiveReplicas() {
+    restartWithoutTwoGlobalVoters();
+
+    assertThat(east.getClient().describeNamespace().getNodeWaitsList())
+        .anyMatch(wait -> wait.contains("--accept-data-loss"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The global group has at most three voters per site",
+      withExceptions = AssertionError.class)
+  void siteWithFiveReplicasSurvivesTwoLostDisks() {
+    restartWithoutTwoGlobalVoters();
+
+    assertThat(east.getClient().describeNamespace().getRecoveringPartitionCount()).isZero();
+  }
+
+  private void restartWithoutTwoGlobalVoters() {
+    startScenario(
+        ScenarioOptions.DEFAULT
+            .withSites(List.of("east"))
+            .withNodesPerSite(5)
+            .withConfigValue("replicas", 5));
+    runWorkflows(east, "before");
+    List<SimulatedNode> voters =
+        east.getNodes().stream()
+            .filter(
+                node ->
+                    node.findNode().getReplicaHost().getStatuses().stream()
+                        .anyMatch(status -> status.group().equals(GroupId.GLOBAL_METADATA)))
+            .limit(2)
+            .toList();
+    for (SimulatedNode node : voters) {
+      node.getMachine().killProcess();
+      node.getMachine().getDisk().wipe();
+    }
+    east.startNodes();
+    scenario.runFor(WAIT_TIME);
+    east.killNodes();
+    east.startNodes();
+    scenario.runFor(WAIT_TIME);
+  }
+
+  @Test
   void failsOverIfTheWholeSiteWaits() {
     startScenario(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
     runWorkflows(east, "before");

@@ -137,6 +137,7 @@ public final class AdminModule {
     String localSite = topology.getLocalNode().site();
     List<CompletableFuture<List<String>>> waits = new ArrayList<>();
     if (response.getUnavailablePartitionsCount() > 0
+        || response.getRecoveringPartitionCount() > 0
         || response.getRole() == SiteRole.SITE_ROLE_UNCONFIRMED
         || response.getLagsList().stream().anyMatch(lag -> !lag.getReachable())) {
       waits.add(membership.describeElectionWaits(localSite));
