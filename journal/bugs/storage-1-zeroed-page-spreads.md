@@ -18,5 +18,16 @@
 
 - **What the check uncovered.** After a restart, a file can have the pages of entries that the rows lack, which now looks like damage. A leader that cannot commit without a copying member would wait for a repair forever.
   The scrub and the copy therefore skip pages that an unapplied entry of the local log writes (`LoggedPages`). A page that was lost everywhere also stopped every copy of its partition; a copy now omits it.
-- **Tests.** `PageDamageTest`, `PackedReleaseIT` on data and backups that release 0.4.0 wrote, and `PageFaults` in the random simulator.
+- **Cost.** Measured with a real store of 5 million checksum rows (20 GB of pages) and 256 MiB of memory, on four shared cores, two or three runs each:
+
+| Work | CPU | Bytes |
+| --- | --- | --- |
+| The leader writes a page | 0.4 to 0.7 µs | 12 in the log |
+| A replica stores its row, with flushes and compactions | 1.7 µs | 14 on disk, 0.35% of the page |
+| A read of 1, 2 or 4 pages, by lookups | 8 to 13, 13 to 16, 24 to 32 µs | |
+| A read of 16 pages, by one scan; by lookups | 30 to 36; 72 to 80 µs | |
+
+  At the bound of [one page per step](../history-blocks.md), that computes to 6 µs and 12 bytes of log per step and site, beside about 1,100 µs. Packing now reads its whole open block, and a step that misses the disk cache pays up to 36 µs for each block.
+  A store whose checksum rows are not cached adds a disk read per block. No end-to-end benchmark was run.
+- **Tests.** `PageDamageTest`, `PackedReleaseIT` on data and backups that release 0.4.0 wrote, `PageFaults` in the random simulator, and `check --fault damaged_pages`, which has no unreadable pages.
 - **Why it was missed.** Every injected fault flipped a bit, which the page's own checksum detects. A comparison of replicas cannot see damage that has spread to all of them.

@@ -3,11 +3,13 @@ package dev.anabranch.cluster.pages;
 import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 
 import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.Checksums;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -25,6 +27,9 @@ public final class PageChecksums {
   private static final int ZERO_CHECKSUM =
       Checksums.computeCrc32c(new byte[PAGE_BYTES], 0, PAGE_BYTES);
 
+  /** A scan costs as much as about four lookups, and more in a store with many levels. */
+  private static final int MIN_SCANNED_PAGE_COUNT = 8;
+
   private final long firstPageIndex;
   private final int[] checksums;
   private final BitSet zeroPages = new BitSet();
@@ -39,10 +44,18 @@ public final class PageChecksums {
   public static PageChecksums readChecksums(
       KeyValueReader rows, long firstPageIndex, int pageCount) {
     var expected = new PageChecksums(firstPageIndex, pageCount);
-    for (int index = 0; index < pageCount; index++) {
-      byte[] value = rows.get(getRowKey(firstPageIndex + index));
-      expected.checksums[index] = value == null ? ZERO_CHECKSUM : Ints.fromByteArray(value);
-      expected.zeroPages.set(index, value == null);
+    Arrays.fill(expected.checksums, ZERO_CHECKSUM);
+    expected.zeroPages.set(0, pageCount);
+    if (pageCount >= MIN_SCANNED_PAGE_COUNT) {
+      rows.scan(getRowKey(firstPageIndex), getRowKey(firstPageIndex + pageCount), expected::addRow);
+    } else {
+      for (int index = 0; index < pageCount; index++) {
+        byte[] key = getRowKey(firstPageIndex + index);
+        byte[] value = rows.get(key);
+        if (value != null) {
+          expected.addRow(key, value);
+        }
+      }
     }
     if (!expected.zeroPages.isEmpty() && !isComplete(rows)) {
       expected.unknownPages.or(expected.zeroPages);
@@ -99,6 +112,14 @@ public final class PageChecksums {
         corruptPages.set(index);
       }
     }
+  }
+
+  @CanIgnoreReturnValue
+  private boolean addRow(byte[] key, byte[] value) {
+    int index = (int) (ByteBuffer.wrap(key).getInt(1) - firstPageIndex);
+    checksums[index] = Ints.fromByteArray(value);
+    zeroPages.clear(index);
+    return true;
   }
 
   private static byte[] getRowKey(long pageIndex) {
