@@ -35,18 +35,24 @@ final class PageRangeRepair {
   private final long firstPageIndex;
   private final int pageCount;
   private final @Nullable PageCandidates candidates;
+  private final @Nullable SilentPeers silentPeers;
   private final PageFetch fetch;
   private final PageWriter receiver;
   private final Deque<Supplier<CompletableFuture<?>>> sources = new ArrayDeque<>();
   private int failureCount;
 
-  /** With {@code candidates}, pages are replaced only once the whole range passes their check. */
+  /**
+   * With {@code candidates}, pages are replaced only once the whole range passes their check.
+   * Without {@code silentPeers}, it gives up on no peer.
+   */
   PageRangeRepair(
       Replica replica,
       ReplicaRows rows,
       long firstPageIndex,
       int pageCount,
-      @Nullable PageCandidates candidates) {
+      @Nullable PageCandidates candidates,
+      @Nullable SilentPeers silentPeers) {
+    this.silentPeers = silentPeers;
     this.replica = replica;
     this.rows = rows;
     this.firstPageIndex = firstPageIndex;
@@ -106,7 +112,7 @@ final class PageRangeRepair {
 
   /** A page that is newer than this replica's rows would fail their check. */
   private CompletableFuture<?> requestPages(NodeId peer) {
-    if (!listPeers().contains(peer)) {
+    if (!listPeers().contains(peer) || (silentPeers != null && silentPeers.hasPeer(peer))) {
       return CompletableFuture.completedFuture(null);
     }
     return fetch
@@ -119,6 +125,9 @@ final class PageRangeRepair {
         .exceptionallyCompose(
             _ -> {
               failureCount++;
+              if (silentPeers != null) {
+                silentPeers.recordFailure(peer);
+              }
               sources.add(() -> requestPages(peer));
               return Futures.awaitDelay(replica.getLoop(), ReplicatedLog.TICK_INTERVAL)
                   .thenRun(() -> {});

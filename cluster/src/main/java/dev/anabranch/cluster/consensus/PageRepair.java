@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +75,7 @@ final class PageRepair {
             });
   }
 
-  /** Repairs each corrupt page of the range that a source has, and logs the others. */
+  /** Repairs each corrupt page of the range that a reachable source has. */
   CompletableFuture<Void> scrubPages(long firstPageIndex, int pageCount) {
     long appliedIndex = rows.getApplied().getIndex();
     return replica
@@ -94,12 +95,16 @@ final class PageRepair {
                             write ->
                                 corruptPages.clear(
                                     (int) (write.firstPageIndex() - firstPageIndex)));
-                        return repairRuns(firstPageIndex, corruptPages);
+                        return repairRuns(
+                            firstPageIndex,
+                            corruptPages,
+                            new SilentPeers(replica.getHost().runtime()));
                       });
             });
   }
 
-  private CompletableFuture<Void> repairRuns(long firstPageIndex, BitSet corruptPages) {
+  private CompletableFuture<Void> repairRuns(
+      long firstPageIndex, BitSet corruptPages, SilentPeers silentPeers) {
     int startIndex = corruptPages.nextSetBit(0);
     if (startIndex < 0) {
       return CompletableFuture.completedFuture(null);
@@ -108,21 +113,28 @@ final class PageRepair {
         Math.min(corruptPages.nextClearBit(startIndex), startIndex + PageFetch.MAX_PAGE_COUNT);
     corruptPages.clear(startIndex, endIndex);
     return repairRange(
-            new CorruptPagesException(firstPageIndex + startIndex, endIndex - startIndex))
-        .thenCompose(_ -> repairRuns(firstPageIndex, corruptPages));
+            new CorruptPagesException(firstPageIndex + startIndex, endIndex - startIndex),
+            silentPeers)
+        .thenCompose(_ -> repairRuns(firstPageIndex, corruptPages, silentPeers));
   }
 
   /** Completes with false if no source has some of the pages. */
-  private CompletableFuture<Boolean> repairRange(CorruptPagesException corruption) {
+  private CompletableFuture<Boolean> repairRange(
+      CorruptPagesException corruption, @Nullable SilentPeers silentPeers) {
     LOGGER.error(
         "{}: {}. Repairing them", replica.getGroupId(), corruption.getMessage(), corruption);
     PageRange range = PageRange.create(corruption);
     return new PageRangeRepair(
-            replica, rows, range.firstPageIndex(), range.pageCount(), corruption.getCandidates())
+            replica,
+            rows,
+            range.firstPageIndex(),
+            range.pageCount(),
+            corruption.getCandidates(),
+            silentPeers)
         .repairPages(receiver -> searchLog(range, receiver))
         .thenApply(
             isRepaired -> {
-              if (!isRepaired) {
+              if (!isRepaired && (silentPeers == null || silentPeers.isEmpty())) {
                 LOGGER.error("{}", describeLoss(corruption));
               }
               return isRepaired;
@@ -193,7 +205,7 @@ final class PageRepair {
             "%s: %s on this node after %d repairs"
                 .formatted(replica.getGroupId(), corruption.getMessage(), MAX_REPAIR_COUNT));
       }
-      return repairRange(corruption)
+      return repairRange(corruption, /* silentPeers= */ null)
           .thenCompose(
               isRepaired -> {
                 (isRepaired ? repairedRanges : lostRanges).add(range);

@@ -244,6 +244,28 @@ final class PageFaultTest {
   }
 
   @Test
+  void lostPagesAndADeadMemberDoNotStopItsReplacement() {
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    NodeId dead = NODES.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    for (int pageIndex = 10; pageIndex < 100; pageIndex += 2) {
+      for (NodeId node : NODES) {
+        zeroPage(node, pageIndex);
+      }
+    }
+    cluster.getMachine(dead).cutPower();
+    NodeId learner = new NodeId("east", "east-4");
+    cluster.startNode(learner);
+
+    cluster.getScheduler().awaitResult(cluster.getHost(leader).addLearner(GROUP, learner));
+    cluster.getScheduler().runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.findStatus(leader, GROUP).orElseThrow().laggingMembers())
+        .doesNotContain(learner);
+    assertThat(cluster.findStatus(learner, GROUP).orElseThrow().recovering()).isFalse();
+  }
+
+  @Test
   void logRepairsAPageThatNoReplicaHas() {
     var single = ReplicaCluster.startCluster(1, ConsensusOptions.DEFAULT, NODES.subList(0, 1), 1);
     Ledger singleLedger = single.getLedger(GROUP);

@@ -11,6 +11,7 @@ import dev.anabranch.cluster.pages.PageChecksums;
 import dev.anabranch.server.partition.context.PackingOptions;
 import dev.anabranch.server.partition.context.PartitionOptions;
 import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.environment.VirtualDisk;
 import dev.anabranch.simulator.ledger.PartitionRows;
 import dev.anabranch.simulator.scenario.SimulatedNode;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages that pass their own checksums, but are not the expected ones. */
 final class PageDamageTest extends ThreeSiteFixture {
@@ -139,6 +141,29 @@ final class PageDamageTest extends ThreeSiteFixture {
     assertThat(countRows(east, PartitionTable.PAGE_BITMAP)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "The origin log is shipped in order, and its transitions are read from the history blocks",
+      withExceptions = AssertionError.class)
+  void lostHistoryThatNoStandbyHasStopsNoOtherWorkflow() {
+    scenario.getNetwork().cutRoutes(Route.matchReplication());
+    sendSignals(30);
+    east.getClient().startWorkflow("padding", AWAIT_RELEASE);
+    sendLargeSignals();
+    scenario.runFor(Duration.ofSeconds(40));
+    east.getNodes().forEach(node -> zeroPages(node, 0, 1));
+    east.getClient().startWorkflow("other", AWAIT_RELEASE);
+
+    east.killNodes();
+    scenario.healFaults();
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(west.getClient().listRuns())
+        .anyMatch(run -> run.getExecution().getWorkflowId().equals("other"));
+  }
+
   private void sendSignals(int signalCount) {
     for (int index = 0; index < signalCount; index++) {
       byte[] padding = new byte[900];
@@ -159,6 +184,13 @@ final class PageDamageTest extends ThreeSiteFixture {
    */
   private void flushLogs() {
     east.getClient().startWorkflow("padding", AWAIT_RELEASE);
+    sendLargeSignals();
+    east.getClient().terminateWorkflow("padding");
+    deleteRun(east, "padding", "");
+    scenario.runFor(Duration.ofSeconds(40));
+  }
+
+  private void sendLargeSignals() {
     for (int index = 0; index < 20; index++) {
       var signal = scenario.getRequests().createSignal("padding", "padded").toBuilder();
       signal
@@ -168,9 +200,6 @@ final class PageDamageTest extends ThreeSiteFixture {
               Payload.newBuilder().setData(ByteString.copyFrom(new byte[30_000])).build());
       east.getClient().sendSignal(signal.build());
     }
-    east.getClient().terminateWorkflow("padding");
-    deleteRun(east, "padding", "");
-    scenario.runFor(Duration.ofSeconds(40));
   }
 
   private void restartWithoutChecksums(Runnable damage) {
