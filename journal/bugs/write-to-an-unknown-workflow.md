@@ -22,5 +22,9 @@
 - **Cost in availability,** until the old site returns or is retired, or `--unknown-workflow-timeout` has passed. It concerns only workflow IDs without an open run that the new site has not written to:
   - Retention keeps their runs, so lists show them for longer. A new leader loads each of these workflows once, paced.
   - A deletion by run ID gets `UNAVAILABLE`, and a batch deletion defers such runs.
-  - After two failovers, a stranded signal that would be recorded as late stays pending.
+  - After two failovers, a stranded signal stays pending if it would be recorded as late, or would reopen the run. A tester (a model) found that the first version let it reopen the run.
+  - **Open, and caused by this fix:** a run that closed in the stranded tail of an *earlier* failover is never confirmed, because nothing descends from its tip. While a later site is down, whatever needs that confirmation gets `UNAVAILABLE`:
+    a query on a Core worker, a cancellation that names the run, and with multi-site durability its result. Before, each of these claimed the version and could roll back a start.
+    Next step: when a window closes, append an entry to the current log which says so. Once that is confirmed, so is every earlier tip that still wins. That would also remove most uses of the last exception above.
+    `runThatClosedInAnEarlierTailCanBeQueriedWhileASiteIsDown` is the expected failure.
 - **Why the simulator missed it:** `StrandedStartInvariant` checked only the answers to signals. A reported rollback inside the lag window satisfied every other invariant.

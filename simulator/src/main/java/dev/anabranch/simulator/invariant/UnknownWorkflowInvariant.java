@@ -2,6 +2,7 @@ package dev.anabranch.simulator.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import dev.anabranch.protocol.transition.Confirmation;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.simulator.ledger.StoredTransition;
 import java.util.HashSet;
@@ -54,7 +55,7 @@ final class UnknownWorkflowInvariant implements Invariant {
   private static boolean isPermitted(StoredTransition transition) {
     List<TransitionRecord> records = transition.getRecords();
     if (records.stream().anyMatch(TransitionRecord::hasRunStarted)) {
-      return true;
+      return !isReopening(transition);
     }
     if (records.stream().anyMatch(TransitionRecord::hasWorkflowStopped)) {
       return records.stream().noneMatch(UnknownWorkflowInvariant::isCancellation);
@@ -63,6 +64,16 @@ final class UnknownWorkflowInvariant implements Invariant {
     return parent != null
         && records.stream().allMatch(TransitionRecord::hasVersionClaimed)
         && hasMessages(parent);
+  }
+
+  /** Returns whether a re-injected signal, and no client, has reset the run. */
+  private static boolean isReopening(StoredTransition transition) {
+    return transition.isReset()
+        && transition.getTransition().getConfirmation() == Confirmation.CONFIRMATION_UNSPECIFIED
+        && transition.getRecords().stream()
+            .map(TransitionRecord::getInput)
+            .anyMatch(
+                input -> input.hasOriginId() && !input.getOriginId().equals(transition.getId()));
   }
 
   private static boolean isCancellation(TransitionRecord record) {

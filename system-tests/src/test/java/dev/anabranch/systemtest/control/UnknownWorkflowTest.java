@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EX
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getQueryWorkflowMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getResetStickyTaskQueueMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
@@ -19,6 +20,8 @@ import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.worker.SimulatedWorker;
+import dev.anabranch.simulator.worker.WorkerOptions;
 import dev.anabranch.systemtest.fixture.ManualTasks;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.grpc.MethodDescriptor;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a start, or a termination or deletion by workflow ID, rolls back a stranded start. */
 class UnknownWorkflowTest extends PaymentFixture {
@@ -227,6 +231,46 @@ class UnknownWorkflowTest extends PaymentFixture {
     finishScenario();
     assertThat(getCurrentRunId(central)).isEqualTo(runId);
     scenario.waitUntil("an empty outbox", () -> countRows(central, PartitionTable.OUTBOX) == 0);
+  }
+
+  @Test
+  void strandedSignalWaitsForTheStrandedStartInsteadOfReopeningARun() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault firstTail = east.holdReplication();
+    String signalId = sendSignal(east, "note");
+    central.getClient().failOverByForce();
+    completeWorkflow(central, WORKFLOW_ID);
+    central.isolate();
+    String strandedRunId = central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    west.getClient().failOverByForce();
+
+    firstTail.heal();
+    scenario.runFor(Duration.ofSeconds(5));
+    finishScenario();
+
+    assertThat(getCurrentRunId(west)).isEqualTo(strandedRunId);
+    assertThat(getSignals(west)).containsExactly(signalId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A tip that arrived after its fence is confirmed only by a descendant",
+      withExceptions = AssertionError.class)
+  void runThatClosedInAnEarlierTailCanBeQueriedWhileASiteIsDown() {
+    startReplicated();
+    east.holdReplication();
+    SimulatedWorker worker = east.startWorker();
+    east.getClient().awaitResult(WORKFLOW_ID);
+    worker.kill();
+    central.getClient().failOverByForce();
+    finishScenario();
+    central.killNodes();
+    west.getClient().failOverByForce();
+    west.startWorker(WorkerOptions.CORE);
+
+    var code = sendAttempt(west, getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
+
+    assertThat(scenario.getScheduler().awaitResult(code)).isEqualTo(Code.OK);
   }
 
   private String strandStart() {

@@ -104,6 +104,22 @@ class StandaloneActivityTest extends ThreeSiteFixture {
   }
 
   @Test
+  void waitForTheResultOfAStrandedStartIsNotRefused() {
+    east.holdReplication();
+    startActivity(east, createStart("first"));
+    central.getClient().failOverByForce();
+    var request =
+        PollActivityExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setActivityId(ACTIVITY_ID)
+            .build();
+
+    var code = sendAttempt(central, WorkflowServiceGrpc.getPollActivityExecutionMethod(), request);
+
+    assertThat(scenario.getScheduler().awaitResult(code)).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
   void startDelayPrecedesTheTimeouts() {
     startActivity(
         east,

@@ -12,6 +12,7 @@ import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.leader.workflow.LeaderCall;
+import dev.anabranch.server.leader.workflow.ResultWaits;
 import dev.anabranch.server.leader.workflow.StartLookup;
 import io.temporal.api.activity.v1.ActivityExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeActivityExecutionRequest;
@@ -49,7 +50,8 @@ final class StandaloneActivityHandlers {
 
   static CompletableFuture<PollActivityExecutionResponse> pollOutcome(
       LeaderCall call, PollActivityExecutionRequest request) {
-    return awaitRun(call, request.getRunId(), _ -> false)
+    return ResultWaits.readUnlessStranded(
+            call, () -> awaitRun(call, request.getRunId(), _ -> false))
         .thenApply(
             run ->
                 Runs.isOpen(run)

@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A client takes {@code NOT_FOUND} for the end of the workflow whose result it awaits. */
-final class ResultWaits {
+public final class ResultWaits {
   private ResultWaits() {}
 
   /** Runs {@code read}, and replaces its {@code NOT_FOUND} while a stranded start can arrive. */
-  static <R> CompletableFuture<R> readUnlessStranded(
+  public static <R> CompletableFuture<R> readUnlessStranded(
       LeaderCall call, Supplier<CompletableFuture<R>> read) {
     boolean hadOpenLagWindow =
         call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());

@@ -7,11 +7,13 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -60,6 +62,12 @@ final class ReinjectionDecision {
       }
       ResetBase closedRun = ResetBase.NONE;
       if (ReinjectionHandler.reopensRun(decision, input)) {
+        if (update.isWorkflowUnknown()) {
+          throw new ApiException(
+              Code.UNAVAILABLE,
+              "Reopening the run of workflow %s can roll back a stranded start."
+                  .formatted(key.workflowId()));
+        }
         if (history == null || !history.isCurrent(update)) {
           return Outcome.REQUIRES_HISTORY;
         }
