@@ -4,6 +4,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLE
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_UNHANDLED_COMMAND;
 import static java.util.Objects.requireNonNull;
 
+import dev.anabranch.engine.run.HistoryLimit;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
@@ -22,7 +23,6 @@ import io.temporal.api.history.v1.WorkflowTaskFailedEventAttributes;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Completes a workflow task. The Completed event, one event per command and the buffered events
@@ -110,7 +110,7 @@ public final class WorkflowTaskCompletionHandler {
     dispatcher.executeCommands();
     if (!dispatcher.hasClosedRun()) {
       boolean hasFlushedEvents = EventBuffer.flushEvents(decision);
-      String exceededLimit = describeExceededHistoryLimit(decision);
+      String exceededLimit = HistoryLimit.describeExcess(decision);
       if (exceededLimit != null) {
         TerminateHandler.terminateByServer(decision, exceededLimit);
         return new WorkflowTaskCompletion(
@@ -182,20 +182,6 @@ public final class WorkflowTaskCompletionHandler {
     if (Updates.hasUnacceptedUpdate(decision.getRun())) {
       WorkflowTaskScheduler.scheduleSpeculativeTask(decision);
     }
-  }
-
-  private static @Nullable String describeExceededHistoryLimit(Decision decision) {
-    RunState run = decision.getRun();
-    WorkflowLimits limits = decision.getLimits().raiseForRun(run);
-    if (run.getNextEventId() - 1 > limits.maxHistoryEventCount()) {
-      return "Workflow history count exceeds limit: %d events, limit %d."
-          .formatted(run.getNextEventId() - 1, limits.maxHistoryEventCount());
-    }
-    if (run.getHistorySizeBytes() > limits.maxHistoryBytes()) {
-      return "Workflow history size exceeds limit: %d bytes, limit %d."
-          .formatted(run.getHistorySizeBytes(), limits.maxHistoryBytes());
-    }
-    return null;
   }
 
   private static HistoryEvent.Builder createCompletedEvent(

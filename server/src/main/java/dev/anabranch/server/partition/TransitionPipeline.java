@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.run.HistoryLimit;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DecisionContext;
 import dev.anabranch.engine.state.StateSizeLimit;
@@ -140,6 +141,7 @@ public final class TransitionPipeline {
       update.salvageSteps();
       result = handler.apply(update);
       update.salvageSteps();
+      HistoryLimit.enforceMargin(update.getDecision());
       for (DecisionHook hook : hooks) {
         hook.extendDecision(update);
       }
