@@ -15,6 +15,8 @@ import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.Step;
 import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.ListArchivedWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -81,6 +83,29 @@ class SingleSiteArchiveTest {
     assertThat(site.getNodes())
         .flatMap(node -> node.getMachine().getDisk().getFilePaths())
         .noneMatch(path -> path.contains("spool"));
+  }
+
+  @Test
+  void listPageOfLongIdsIsBoundedInBytes() {
+    List<String> runIds =
+        IntStream.range(0, 300)
+            .mapToObj(index -> ArchiveFixture.closeRun(site, "w".repeat(990) + index))
+            .toList();
+    enableArchive();
+    scenario.runFor(Duration.ofSeconds(15));
+    var method = WorkflowServiceGrpc.getListArchivedWorkflowExecutionsMethod();
+    var request =
+        ListArchivedWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setPageSize(1000);
+    var firstPage = client.call(method, request.build());
+    var lastPage =
+        client.call(method, request.setNextPageToken(firstPage.getNextPageToken()).build());
+
+    assertThat(firstPage.getSerializedSize()).isLessThan(270_000);
+    assertThat(firstPage.toBuilder().mergeFrom(lastPage).getExecutionsList())
+        .map(run -> run.getExecution().getRunId())
+        .containsExactlyInAnyOrderElementsOf(runIds);
   }
 
   private Feed enableArchive() {

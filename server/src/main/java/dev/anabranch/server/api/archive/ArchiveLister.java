@@ -39,6 +39,7 @@ final class ArchiveLister {
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_PAGE_SIZE = 1000;
   private static final int PARALLEL_PARTITION_COUNT = 16;
+  private static final int MAX_PARTITION_PAGE_BYTES = 256 << 10;
 
   private final NodeRuntime runtime;
   private final Topology topology;
@@ -174,6 +175,7 @@ final class ArchiveLister {
     private PartitionPage readBatches(
         BatchLog log, ArchivePageToken start, LongFunction<@Nullable Long> selector) {
       List<Match> found = new ArrayList<>();
+      long byteCount = 0;
       Long number = selector.apply(start.getBatchNumber());
       while (number != null) {
         for (Manifest.Run run : log.readBatch(number).manifest().runs()) {
@@ -181,11 +183,15 @@ final class ArchiveLister {
           if ((number > start.getBatchNumber() || run.offset() >= start.getOffset())
               && query.matchesRun(info)) {
             var position = start.toBuilder().setBatchNumber(number).setOffset(run.offset());
+            if (found.size() == pageSize || byteCount > MAX_PARTITION_PAGE_BYTES) {
+              return new PartitionPage(found, position.build());
+            }
             found.add(new Match(position.build(), info));
+            byteCount += info.getSerializedSize();
           }
         }
         number = selector.apply(number + 1);
-        if (number != null && (found.size() > pageSize || isLate())) {
+        if (number != null && isLate()) {
           return new PartitionPage(
               found, start.toBuilder().setBatchNumber(number).clearOffset().build());
         }

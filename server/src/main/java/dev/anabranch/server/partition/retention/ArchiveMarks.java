@@ -3,7 +3,6 @@ package dev.anabranch.server.partition.retention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Equivalence;
-import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
@@ -12,6 +11,7 @@ import dev.anabranch.server.archive.ArchiveAddress;
 import dev.anabranch.server.archive.Manifest;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
+import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
@@ -101,7 +101,8 @@ final class ArchiveMarks {
             entry -> {
               if (entry.isRebuilding()) {
                 return CompletableFuture.failedFuture(
-                    new ApiException(Code.UNAVAILABLE, row.workflow() + " is being rebuilt."));
+                    Failures.createQuarantineError(
+                        row.workflow(), entry.getHead().getQuarantineReason()));
               }
               WorkflowSnapshot snapshot = entry.createSnapshot();
               return entry

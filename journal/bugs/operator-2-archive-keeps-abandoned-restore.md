@@ -1,0 +1,18 @@
+# The archive kept the result of an abandoned restore
+
+**Found by** a tester (a model) of the operator's tools, on real processes.
+
+**Symptom.** A run closed differently after a restore of an older backup. After the restore of the newer one, and retention, every site returned the abandoned history.
+
+**Cause.** The newer backup had the run's mark. The follower only added marks, so it ignored the later batch with another close, which reads prefer.
+
+**Fix.** For a run of a manifest without a matching row, `ArchiveMarks` loads the stored run, and clears its mark if it has another close. Retention waits until the follower has read all batches, and compares the status and the event count.
+Once a row is marked, the follower skips no batch by its close times, because the other version can have closed earlier.
+
+**Options.** Ranking the copies by failover version prefers the abandoned restore too, and changes the feed's rule.
+
+**Test.** `ArchiveLossTest.storedVersionOfARunReplacesALaterOneOfAnotherRestore`.
+
+**Cost.** One load for each archived run whose workflow is stored without that row. Two deployments that share an archive, which the manual warns against, upload a run that they closed differently in every round until it expires.
+
+**Why the simulator and `check` missed it.** Neither combines restores with an archive. The random runs still do not.
