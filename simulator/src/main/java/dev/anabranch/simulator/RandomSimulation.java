@@ -45,6 +45,11 @@ public final class RandomSimulation {
   /** The modulus 7 makes this choice independent of the others that derive from the seed. */
   private static final int CONTROL_SEEDS_PER_SEVEN = 4;
 
+  /** Of 11 seeds with a short retention, 5 have an archive. */
+  private static final int SEEDS_PER_ARCHIVE_CYCLE = 11;
+
+  private static final int ARCHIVE_SEED_COUNT = 5;
+
   private final VirtualEnvironment environment;
   private final Scheduler scheduler;
   private final SplittableRandom random;
@@ -104,7 +109,16 @@ public final class RandomSimulation {
     if (!allowsShortTombstoneRetention) {
       options = options.withConfigValue("reconciliation.tombstone-retention", "24h");
     }
-    Scenario scenario = startScenario(options);
+    // Only a short retention deletes runs within a seed.
+    boolean hasArchive =
+        options.settings().hasRetention()
+            && options.seed() % SEEDS_PER_ARCHIVE_CYCLE < ARCHIVE_SEED_COUNT;
+    Scenario scenario =
+        startScenario(hasArchive ? options.withConfigValue("archive.interval", "1s") : options);
+    ArchiveFaults archive = hasArchive ? new ArchiveFaults(scenario, coverage) : null;
+    if (archive != null) {
+      archive.start();
+    }
     Duration retryPeriod = reclaimsTombstones ? SHORT_RETRY_PERIOD : RETRY_PERIOD;
     WorkerPool workers = new WorkerPool(scenario, namespaces);
     List<Workload> workloads =
@@ -141,6 +155,9 @@ public final class RandomSimulation {
       new PartialOutage(scenario, coverage).checkProgress(namespaces, options);
     }
     sendAwaitedSignals(scenario);
+    if (archive != null) {
+      archive.finish();
+    }
     do {
       awaitProgress(scenario);
       // The invariants learn of an attempt only when it ends.
@@ -148,7 +165,10 @@ public final class RandomSimulation {
           "the end of all writes", () -> workloads.stream().noneMatch(Workload::hasWriteInFlight));
       scenario.finish();
     } while (!findOpenTrees(scenario).isEmpty());
+    countCoverage(scenario);
+  }
 
+  private void countCoverage(Scenario scenario) {
     EventCounter events = scenario.getEventCounter();
     events.getCounts().forEachEntry(coverage::addCount);
     for (WorkflowTree tree : scenario.getLedger().getTrees()) {

@@ -14,6 +14,7 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PatchScheduleResponse;
 import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.UpdateScheduleResponse;
 import java.util.HashSet;
@@ -29,6 +30,8 @@ public final class EventCounter implements Invariant {
     this.relays = relays;
   }
 
+  private boolean hasBatchDeletion;
+
   public Multiset<String> getCounts() {
     return counts;
   }
@@ -40,6 +43,9 @@ public final class EventCounter implements Invariant {
     }
     if (call.request() instanceof RespondActivityTaskCompletedByIdRequest) {
       counts.add("calls.reports-by-id");
+    }
+    if (call.request() instanceof StartBatchOperationRequest request) {
+      hasBatchDeletion |= request.hasDeletionOperation();
     }
     switch (call.response()) {
       case QueryWorkflowResponse _ -> counts.add("calls.queries");
@@ -77,5 +83,10 @@ public final class EventCounter implements Invariant {
   /** Returns whether a client has asked to delete a run of {@code workflowId}. */
   public boolean hasDeleteRequest(String workflowId) {
     return workflowIdsWithDeleteRequest.contains(workflowId);
+  }
+
+  /** Returns whether a client has asked for a batch operation that deletes runs. */
+  public boolean hasBatchDeletion() {
+    return hasBatchDeletion;
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.RollbackTermination;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.server.leader.matching.CacheEvictions;
 import dev.anabranch.simulator.client.CallRecord;
 import dev.anabranch.simulator.client.TextPayloads;
@@ -38,7 +39,7 @@ import java.util.stream.Stream;
  * The order of events that a site shows never changes, except by a branch switch. Each page of a
  * history is part of a branch that won at the site during the call and continues the previous page.
  * A whole history, a description or the answer to a query lacks nothing that had committed before
- * the call.
+ * the call. A page from the archive is part of the branch that wins among all sites.
  */
 final class StableHistoryInvariant implements Invariant {
   private final TransitionLedger ledger;
@@ -55,6 +56,8 @@ final class StableHistoryInvariant implements Invariant {
 
   /** When each site last gave a worker a query of each workflow ID. */
   private final Table<String, String, Long> queryDispatchNanos = TreeBasedTable.create();
+
+  private boolean hasArchive;
 
   StableHistoryInvariant(TransitionLedger ledger, RelayLog relays) {
     this.relays = relays;
@@ -78,6 +81,8 @@ final class StableHistoryInvariant implements Invariant {
           != WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED) {
         checkQueryAnswer(call, request, TextPayloads.decodeText(answer.getQueryResult()));
       }
+    } else if (call.request() instanceof UpdateNamespaceRequest request) {
+      hasArchive |= !request.getSettings().getArchiveUrl().isEmpty();
     } else if (call.response() instanceof PollWorkflowTaskQueueResponse task) {
       recordTask(call, task);
     } else if (call.response() instanceof RespondWorkflowTaskCompletedResponse completion) {
@@ -108,7 +113,8 @@ final class StableHistoryInvariant implements Invariant {
     WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
     String runId = request.getExecution().getRunId();
     List<RunEvent> candidateRuns = new ArrayList<>();
-    List<StoredTransition> tips = listTips(call, tree);
+    List<StoredTransition> tips =
+        page.getArchived() ? List.of(tree.getWinningTip()) : listTips(call, tree);
     Predicate<String> isRequestedRun =
         runId.isEmpty() ? matchAwaitedRun(call, request, tree) : runId::equals;
     for (StoredTransition tip : tips) {
@@ -147,13 +153,25 @@ final class StableHistoryInvariant implements Invariant {
     WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
     boolean isCurrentRun = request.getExecution().getRunId().isEmpty();
     verify(
-        listTips(call, tree).stream().anyMatch(tip -> matchesDescription(tip, info, isCurrentRun)),
+        listTips(call, tree).stream().anyMatch(tip -> matchesDescription(tip, info, isCurrentRun))
+            || (!isCurrentRun && isArchivedRun(call, tree, info)),
         "%s describes run %s of %s as %s with %s events, as no branch that won during the call has it",
         call.site(),
         info.getExecution().getRunId(),
         tree.getWorkflowId(),
         info.getStatus(),
         info.getHistoryLength());
+  }
+
+  /** A site that has yet to receive a run describes it from the archive. */
+  private boolean isArchivedRun(CallRecord call, WorkflowTree tree, WorkflowExecutionInfo info) {
+    String runId = info.getExecution().getRunId();
+    List<StoredTransition> tips = listTips(call, tree);
+    return hasArchive
+        && info.hasCloseTime()
+        && (tips.isEmpty() || tips.stream().anyMatch(tip -> !tip.getRuns().containsKey(runId)))
+        && tree.getWinningTip().getRuns().containsKey(runId)
+        && matchesDescription(tree.getWinningTip(), info, false);
   }
 
   private static boolean matchesDescription(

@@ -23,6 +23,8 @@ public final class VirtualObjectStore {
   private final NavigableMap<String, ByteString> objectsByUrl = new TreeMap<>();
   private boolean isReachable = true;
   private boolean losesWriteReplies;
+  private boolean truncatesBatches;
+  private boolean hasEmptyListings;
   private Duration extraDelay = Duration.ZERO;
   private long callCount;
   private int maxReadBytes;
@@ -48,6 +50,15 @@ public final class VirtualObjectStore {
   /** If true, the creation of an object succeeds, and reports a failure. */
   public void setLosesWriteReplies(boolean losesWriteReplies) {
     this.losesWriteReplies = losesWriteReplies;
+  }
+
+  /** If true, a new batch loses its last byte, and its creation reports success. */
+  public void setTruncatesBatches(boolean truncatesBatches) {
+    this.truncatesBatches = truncatesBatches;
+  }
+
+  public void setHasEmptyListings(boolean hasEmptyListings) {
+    this.hasEmptyListings = hasEmptyListings;
   }
 
   /** Delays the tasks that are submitted from now on. */
@@ -109,8 +120,11 @@ public final class VirtualObjectStore {
 
     @Override
     public boolean createObject(String key, ByteSource content) {
-      boolean isCreated =
-          objectsByUrl.putIfAbsent(beginCall("write", key), readContent(key, content)) == null;
+      ByteString bytes = readContent(key, content);
+      if (truncatesBatches && key.endsWith(".binpb")) {
+        bytes = bytes.substring(0, bytes.size() - 1);
+      }
+      boolean isCreated = objectsByUrl.putIfAbsent(beginCall("write", key), bytes) == null;
       if (losesWriteReplies) {
         throw url.createStoreError("write", key, "the reply has timed out");
       }
@@ -126,6 +140,9 @@ public final class VirtualObjectStore {
     @Override
     public List<String> listNames(String directory) {
       String start = beginCall("list", directory) + "/";
+      if (hasEmptyListings) {
+        return List.of();
+      }
       return objectsByUrl.subMap(start, start + Character.MAX_VALUE).keySet().stream()
           .map(objectUrl -> objectUrl.substring(start.length()).replaceFirst("/.*", ""))
           .distinct()

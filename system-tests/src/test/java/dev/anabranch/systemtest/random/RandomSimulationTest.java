@@ -27,6 +27,7 @@ final class RandomSimulationTest {
   private static final int MAX_THREAD_COUNT = 4;
   private static final List<String> EXPECTED_COUNTS =
       List.of(
+          "archive.verified-runs",
           "calls.batches",
           "calls.queries",
           "calls.relayed-reads",
