@@ -6,6 +6,7 @@
 - **Fix.** The entry that writes a page also writes a row with its CRC32C (`PageChecksums`). `CheckedPages` is the only result of a read, and its constructor takes those rows, so queries, packing, copies, repairs, backups and the scrub all compare.
   `backup create` and `backup verify` also check the frames of every block (`BlockVerifier`).
 - **Format version 4.** `ChecksumBackfill` checks each old block's frames, and then writes its rows. It ends with a row that says that all other pages have zeros. Until then a failed frame makes the repair try combinations of the replicas' pages (`PageCandidates`).
+  The first version tried up to 65,536 in a fixed order, which stalled the loop for seconds and could miss an intact peer, as a tester (a model) noticed. Each source's whole range now comes first, and zeros last (`PageCandidatesTest`).
   A block that no combination repairs is logged with its workflow by each new leader, and fails the check of a backup. Only before the backfill reaches a block can a copy still take its zeroed page from the leader.
 
 | Option | Why not |

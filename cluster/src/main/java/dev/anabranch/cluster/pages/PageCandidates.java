@@ -5,6 +5,7 @@ import static dev.anabranch.cluster.pages.PageReader.PAGE_BYTES;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -14,12 +15,15 @@ import java.util.function.Predicate;
  * Confined to one thread at a time.
  */
 public final class PageCandidates implements PageWriter {
-  private static final int MAX_COMBINATION_COUNT = 1 << 16;
+  /** Each takes up to 20 microseconds of the loop. */
+  private static final int MAX_COMBINATION_COUNT = 1 << 10;
 
   private final long firstPageIndex;
   private final Predicate<byte[]> contentCheck;
 
-  /** For each page, its distinct versions. The local one is the first. */
+  private final List<PageWrite> localVersions = new ArrayList<>();
+
+  /** For each page, its distinct versions, most recently added first. */
   private final List<List<PageWrite>> versionsByPage = new ArrayList<>();
 
   /** {@code localPages} fail {@code contentCheck}. */
@@ -29,6 +33,7 @@ public final class PageCandidates implements PageWriter {
     for (int index = 0; index < localPages.length / PAGE_BYTES; index++) {
       PageWrite local =
           PageWrite.create(firstPageIndex + index, localPages, index * PAGE_BYTES, PAGE_BYTES);
+      localVersions.add(local);
       versionsByPage.add(new ArrayList<>(List.of(local)));
     }
   }
@@ -46,23 +51,27 @@ public final class PageCandidates implements PageWriter {
   public void addPageWrite(PageWrite write) {
     List<PageWrite> versions =
         versionsByPage.get(Math.toIntExact(write.firstPageIndex() - firstPageIndex));
-    if (!versions.contains(write)) {
-      versions.add(write);
-    }
+    versions.remove(write);
+    versions.addFirst(write);
   }
 
   /**
    * Returns whether a combination passes the check. If so, writes those of its pages that differ
-   * from the local ones to {@code writer}.
+   * from the local ones to {@code writer}. Call it after each source, whose whole range it tries
+   * first.
    */
   public boolean writeValidPages(PageWriter writer) {
     byte[] pages = new byte[getPageCount() * PAGE_BYTES];
-    List<List<PageWrite>> combinations = Lists.cartesianProduct(versionsByPage);
-    for (List<PageWrite> combination : Iterables.limit(combinations, MAX_COMBINATION_COUNT)) {
+    List<PageWrite> lastSource = Lists.transform(versionsByPage, List::getFirst);
+    List<List<PageWrite>> combinations =
+        Lists.cartesianProduct(Lists.transform(versionsByPage, PageCandidates::moveZerosToEnd));
+    for (List<PageWrite> combination :
+        Iterables.concat(
+            List.of(lastSource), Iterables.limit(combinations, MAX_COMBINATION_COUNT))) {
       combination.forEach(write -> write.applyToPages(firstPageIndex, pages));
       if (contentCheck.test(pages)) {
         for (int index = 0; index < getPageCount(); index++) {
-          if (!combination.get(index).equals(versionsByPage.get(index).getFirst())) {
+          if (!combination.get(index).equals(localVersions.get(index))) {
             writer.addPageWrite(combination.get(index));
           }
         }
@@ -70,5 +79,11 @@ public final class PageCandidates implements PageWriter {
       }
     }
     return false;
+  }
+
+  private static List<PageWrite> moveZerosToEnd(List<PageWrite> versions) {
+    return versions.stream()
+        .sorted(Comparator.comparing(write -> write.content().isEmpty()))
+        .toList();
   }
 }
