@@ -149,7 +149,10 @@ final class ControlOperationInvariant implements Invariant {
               startsRun(tip, getNewRunId(call), write) || reopensRun(tip, getNewRunId(call), write);
       case UPDATE -> findUpdateCondition(WriteLog.getUpdateResponse(call), isEffect);
       case TERMINATION -> wasTip.and(tip -> !isOpen(tip, runId));
-      case CANCELLATION -> wasTip.and(tip -> !isOpen(tip, runId) || isCancelRequested(tip));
+      case CANCELLATION ->
+          wasTip
+              .and(tip -> !isOpen(tip, runId) || isCancelRequested(tip))
+              .or(tip -> closesRun(tip, runId));
       case DELETION -> wasTip.and(tip -> isDeleted(tip, runId, wasTip));
       case SCHEDULE_CREATION -> wasTip.and(StoredTransition::isOpen);
       case SCHEDULE_DELETION -> wasTip.and(tip -> !tip.isOpen());
@@ -167,6 +170,12 @@ final class ControlOperationInvariant implements Invariant {
     return response.getStage() == UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED
         ? isAcceptance
         : null;
+  }
+
+  /** A closed run stays closed, whichever later runs of its workflow ID are stranded. */
+  private static boolean closesRun(StoredTransition transition, String runId) {
+    return transition.getEvents().stream()
+        .anyMatch(event -> event.closesRun() && event.getRunId().equals(runId));
   }
 
   /** Matches the last winning transition before {@code startNanos}, and all later ones. */
