@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -160,6 +161,8 @@ public final class WorkflowEndpoint {
       policy = policy.withDurability(RequestDurability.CONFIRMED);
     }
     LeaderCall call = new LeaderCall(leader, method, envelope, policy, clock, timer);
+    Supplier<CompletableFuture<R>> handlerCall =
+        () -> returnFailureToLoop(leader, handler.apply(call, request));
     Supplier<CompletableFuture<R>> operation =
         () ->
             envelope.getRequiresWritable()
@@ -167,8 +170,8 @@ public final class WorkflowEndpoint {
                     .partition()
                     .getWriteLease()
                     .awaitWritable(envelope.getNamespaceId())
-                    .thenCompose(_ -> handler.apply(call, request))
-                : handler.apply(call, request);
+                    .thenCompose(_ -> handlerCall.get())
+                : handlerCall.get();
     CompletableFuture<R> response;
     if (isWrite) {
       response =
@@ -197,6 +200,17 @@ public final class WorkflowEndpoint {
       reply = reply.thenApply(built -> recordPhases(method, timer, built));
     }
     return isWrite ? reply.exceptionallyCompose(call::handleFailure) : reply;
+  }
+
+  /** A handler that calls another partition fails in the thread that receives the error. */
+  private static <R> CompletableFuture<R> returnFailureToLoop(
+      WorkflowLeader leader, CompletableFuture<R> result) {
+    EventLoop loop = leader.partition().getSession().getLoop();
+    return result.exceptionallyCompose(
+        failure ->
+            loop.isCurrent()
+                ? CompletableFuture.failedFuture(failure)
+                : Futures.callOnLoop(loop, () -> CompletableFuture.failedFuture(failure)));
   }
 
   private static boolean isStepRequest(Message request) {
