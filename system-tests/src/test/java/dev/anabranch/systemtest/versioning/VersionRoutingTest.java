@@ -27,6 +27,7 @@ import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.WorkerVersioningMode;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkerDeploymentVersionRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -266,6 +267,38 @@ class VersionRoutingTest extends VersioningFixture {
     assertThat(resetEvent.getWorkflowTaskFailedEventAttributes().getBaseRunId())
         .isEqualTo(firstRunId);
     assertThat(listBuildIds(east, WORKFLOW_ID)).containsExactly("good", "good");
+  }
+
+  @Test
+  void batchResetFailsForARunThatWouldStayPinnedToTheBuild() {
+    startWorker(east, "bad", VERSIONING_BEHAVIOR_PINNED);
+    setCurrentVersion("bad");
+    String firstRunId =
+        east.getClient().startWorkflow(WORKFLOW_ID, new Step.ContinueAsNew(), AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(5));
+    deleteRun(east, firstRunId);
+    String runId = getCurrentRunId(east);
+    var batch =
+        StartBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId("reset")
+            .setReason("bad build")
+            .setVisibilityQuery("ExecutionStatus = 'Running'");
+    batch.getResetOperationBuilder().getOptionsBuilder().setBuildId("bad");
+
+    east.getClient().call(WorkflowServiceGrpc.getStartBatchOperationMethod(), batch.build());
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(getCurrentRunId(east)).isEqualTo(runId);
+    var request =
+        DescribeBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId("reset");
+    assertThat(
+            east.getClient()
+                .call(WorkflowServiceGrpc.getDescribeBatchOperationMethod(), request.build())
+                .getFailureOperationCount())
+        .isOne();
   }
 
   @Test

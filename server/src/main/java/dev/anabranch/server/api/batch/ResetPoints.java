@@ -60,7 +60,8 @@ record ResetPoints(ServerCalls calls, String namespace, WorkflowExecution run) {
                           () ->
                               Errors.createInvalidArgument(
                                   "Build ID '%s' has completed no workflow task of workflow %s.",
-                                  reset.getOptions().getBuildId(), run.getWorkflowId())));
+                                  reset.getOptions().getBuildId(), run.getWorkflowId())))
+              .thenCompose(point -> requireOtherBuild(reset, point));
       default -> completedFuture(new ResetPoint(run, reset.getOptions().getWorkflowTaskId()));
     };
   }
@@ -109,6 +110,32 @@ record ResetPoints(ServerCalls calls, String namespace, WorkflowExecution run) {
                 throw error;
               }
               return laterPoint;
+            });
+  }
+
+  /** The search ends early at a deleted run or its limit, where the run has inherited its pin. */
+  private CompletableFuture<ResetPoint> requireOtherBuild(
+      BatchOperationReset reset, ResetPoint point) {
+    ResetOptions options = reset.getOptions();
+    if (options.getCurrentRunOnly() || reset.getPostResetOperationsCount() > 0) {
+      return completedFuture(point);
+    }
+    return new ResetPoints(calls, namespace, point.run())
+        .findFirstEvent(HistoryEvent::hasWorkflowExecutionStartedEventAttributes, ByteString.EMPTY)
+        .thenApply(
+            event -> {
+              var started = event.orElseThrow().getWorkflowExecutionStartedEventAttributes();
+              if (!started.getContinuedExecutionRunId().isEmpty()
+                  && started
+                      .getInheritedPinnedVersion()
+                      .getBuildId()
+                      .equals(options.getBuildId())) {
+                throw Errors.createFailedPrecondition(
+                    "Run %s would stay pinned to build '%s': the build's first run is deleted, or over %d runs back. Reset it with a versioning override."
+                        .formatted(
+                            point.run().getRunId(), options.getBuildId(), MAX_SEARCHED_RUN_COUNT));
+              }
+              return point;
             });
   }
 
