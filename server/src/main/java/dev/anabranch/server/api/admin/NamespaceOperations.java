@@ -162,20 +162,19 @@ final class NamespaceOperations {
 
   /** Refuses a setting that a site of an earlier release would ignore. */
   private SettingsUpdate requireSupportedSettings(SettingsUpdate settings) {
-    if ((settings.hasKeepRunsClosed() || settings.hasPreferredSites())
-        && directory.getFormatVersion() < FormatVersions.VERSION_4) {
-      throw new ApiException(
-          Code.FAILED_PRECONDITION,
-          "The setting %s needs format version 4. Upgrade all sites first."
-              .formatted(settings.hasKeepRunsClosed() ? "keep-runs-closed" : "preferred-sites"));
-    }
-    if (settings.hasMaxReplicationLag()
-        && directory.getFormatVersion() < FormatVersions.VERSION_4) {
-      throw new ApiException(
-          Code.FAILED_PRECONDITION,
-          "The setting max-replication-lag needs format version 4. Upgrade all sites first.");
-    }
+    requireVersion4(settings.hasKeepRunsClosed(), "keep-runs-closed");
+    requireVersion4(settings.hasPreferredSites(), "preferred-sites");
+    requireVersion4(settings.hasMaxReplicationLag(), "max-replication-lag");
+    requireVersion4(settings.hasUnknownWorkflowTimeout(), "unknown-workflow-timeout");
     return settings;
+  }
+
+  private void requireVersion4(boolean isSet, String settingName) {
+    if (isSet && directory.getFormatVersion() < FormatVersions.VERSION_4) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "The setting %s needs format version 4. Upgrade all sites first.".formatted(settingName));
+    }
   }
 
   CompletableFuture<NamespaceRecord> deleteNamespace(
