@@ -147,6 +147,10 @@ public final class InvariantMonitor implements WorkerListener {
     electionInvariant.removeSiteGroups(site);
   }
 
+  public void observeDuplicateNodes(List<NodeId> nodes) {
+    electionInvariant.addDuplicateNodes(nodes);
+  }
+
   /** Adds the invariants of control operations and refusals, for the calls from now on. */
   public void expectConfirmedControlOperations() {
     WriteLog writes = new WriteLog(sites);

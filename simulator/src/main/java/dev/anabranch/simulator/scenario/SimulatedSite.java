@@ -183,6 +183,11 @@ public final class SimulatedSite {
     monitor.observeLossOfAllDisks(name);
   }
 
+  /** Tells the invariants that {@code copies} elect leaders independently of the other nodes. */
+  public void expectDuplicateNodes(List<SimulatedNode> copies) {
+    monitor.observeDuplicateNodes(copies.stream().map(SimulatedNode::getNodeId).toList());
+  }
+
   public void killNodes() {
     nodes.forEach(node -> node.getMachine().killProcess());
   }

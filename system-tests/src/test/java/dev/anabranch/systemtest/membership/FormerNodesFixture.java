@@ -120,6 +120,9 @@ abstract class FormerNodesFixture {
   /** Wipes their disks if {@code images} is empty. */
   void startFounders(List<VirtualDisk.Image> images) {
     east.expectSecondFounding();
+    if (!images.isEmpty()) {
+      east.expectDuplicateNodes(founders);
+    }
     for (int index = 0; index < founders.size(); index++) {
       SimulatedNode founder = founders.get(index);
       if (images.isEmpty()) {
