@@ -287,9 +287,11 @@ class LastSiteTest extends ThreeSiteFixture {
 
     assertThatThrownBy(() -> backup.restoreSite(west, ScenarioOptions.DEFAULT, false))
         .hasMessageContaining("needs --all-sites-lost");
+    scenario.expectLossOfGlobalLog();
+    wipeDisks(east);
     wipeDisks(central);
-    backup.restoreSite(east, ScenarioOptions.DEFAULT, true);
     backup.restoreSite(west, ScenarioOptions.DEFAULT, true);
+    east.startNodes();
     central.startNodes();
     scenario.runFor(Duration.ofSeconds(30));
     east.getClient().failOverGracefully();

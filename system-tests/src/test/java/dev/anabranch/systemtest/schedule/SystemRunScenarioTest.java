@@ -112,18 +112,24 @@ final class SystemRunScenarioTest {
             .setReason("test")
             .setVisibilityQuery(SearchAttributeTypes.DIVISION + " = 'TemporalBatcher'");
     batch.getSignalOperationBuilder().setSignal("wake");
+    // A batch selects only the runs that began before it, so the target is an earlier batch.
+    var earlierBatch =
+        batch.clone().setJobId("0").clearVisibilityQuery().setMaxOperationsPerSecond(0.1f);
+    earlierBatch.addTargetExecutionsBuilder().setBusinessId("first");
+    earlierBatch.addTargetExecutionsBuilder().setBusinessId("second");
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), earlierBatch.build());
 
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), batch.build());
     scenario.runFor(Duration.ofSeconds(5));
 
-    assertThat(client.getHistory("temporal-sys-batch:1", ""))
+    assertThat(client.getHistory("temporal-sys-batch:0", ""))
         .noneMatch(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes);
     assertThat(describeBatch().getFailureOperationCount()).isOne();
     var failures =
         ListBatchFailuresRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setJobId("1");
     BatchFailure failure =
         client.call(AdminServiceGrpc.getListBatchFailuresMethod(), failures.build()).getFailures(0);
-    assertThat(failure.getExecution().getWorkflowId()).isEqualTo("temporal-sys-batch:1");
+    assertThat(failure.getExecution().getWorkflowId()).isEqualTo("temporal-sys-batch:0");
     assertThat(failure.getReason()).contains("is reserved");
   }
 
