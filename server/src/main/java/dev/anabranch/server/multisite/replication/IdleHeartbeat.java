@@ -30,7 +30,7 @@ final class IdleHeartbeat {
       return;
     }
     for (String namespaceId : logs.listRequestedNamespaceIds(request)) {
-      listPeerLogs(namespaceId).forEach(log -> log.setIdleHeartbeat(null));
+      listPeerLogs(namespaceId).forEach(OriginLog::clearIdleHeartbeat);
     }
     timeMillis = request.getHeartbeatMillis();
     for (NamespaceWatermarks namespace : request.getNamespacesList()) {
@@ -38,7 +38,7 @@ final class IdleHeartbeat {
         Watermark end = Watermarks.getOrStart(namespace.getWatermarksList(), log.getVersion());
         if (end.getCompleteThroughMillis() == timeMillis
             && end.getSequence() <= log.getStaged().getSequence()) {
-          log.setIdleHeartbeat(this);
+          log.setIdleHeartbeat(this, end.getSequence());
         }
       }
     }

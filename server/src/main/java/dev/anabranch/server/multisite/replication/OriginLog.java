@@ -57,6 +57,8 @@ final class OriginLog {
   private long sampleNanos;
   private OptionalLong lastSealNanos = OptionalLong.empty();
   private @Nullable IdleHeartbeat idleHeartbeat;
+  private long idleSequence;
+  private long appliedHeartbeatMillis;
 
   OriginLog(
       ReplicationSession session,
@@ -109,11 +111,6 @@ final class OriginLog {
         : Duration.ZERO;
   }
 
-  /** Returns the time for a new entry. It does not follow the wall clock backwards. */
-  long getNextTimestampMillis() {
-    return Math.max(session.getWallClockMillis(), staged.getCompleteThroughMillis());
-  }
-
   /** Stages the first entry. */
   void appendActivation(LogEntry entry) {
     appendEntry(entry, entry, 0);
@@ -126,17 +123,29 @@ final class OriginLog {
     appendEntry(entry, reference, countEvents(transition));
   }
 
-  /** Notes the origin's report that its log ended at {@code originEnd} at the time given there. */
+  /**
+   * Notes any site's report that the log ended at {@code originEnd} at the time given there. A time
+   * in the future can be from before a correction of the origin's clock, and is ignored.
+   */
   void recordHeartbeat(Watermark originEnd) {
-    if (originEnd.getSequence() <= staged.getSequence()) {
-      raiseCompleteThrough(originEnd.getCompleteThroughMillis());
+    long timeMillis = originEnd.getCompleteThroughMillis();
+    if (originEnd.getSequence() <= staged.getSequence()
+        && timeMillis > getStaged().getCompleteThroughMillis()
+        && timeMillis <= session.getWallClockMillis()) {
+      setCompleteThrough(timeMillis);
     }
   }
 
-  /** Until the next call, the log is complete through the current time of {@code heartbeat}. */
-  void setIdleHeartbeat(@Nullable IdleHeartbeat heartbeat) {
-    applyIdleHeartbeat();
+  /** Until it is cleared, the log ends at {@code sequence} at each time of {@code heartbeat}. */
+  void setIdleHeartbeat(IdleHeartbeat heartbeat, long sequence) {
     idleHeartbeat = heartbeat;
+    idleSequence = sequence;
+    appliedHeartbeatMillis = 0;
+  }
+
+  void clearIdleHeartbeat() {
+    applyIdleHeartbeat();
+    idleHeartbeat = null;
   }
 
   /** Moves past entries whose transitions have arrived in a snapshot. */
@@ -283,19 +292,23 @@ final class OriginLog {
     }
   }
 
+  /** The origin's newest time counts, also if its clock has been set back. */
   private void applyIdleHeartbeat() {
-    if (idleHeartbeat != null) {
-      raiseCompleteThrough(idleHeartbeat.getTimeMillis());
+    if (idleHeartbeat != null && idleHeartbeat.getTimeMillis() != appliedHeartbeatMillis) {
+      appliedHeartbeatMillis = idleHeartbeat.getTimeMillis();
+      if (staged.getSequence() == idleSequence
+          || appliedHeartbeatMillis > staged.getCompleteThroughMillis()) {
+        setCompleteThrough(appliedHeartbeatMillis);
+      }
     }
   }
 
-  private void raiseCompleteThrough(long timeMillis) {
-    if (timeMillis > staged.getCompleteThroughMillis()) {
-      staged = staged.toBuilder().setCompleteThroughMillis(timeMillis).build();
-    }
+  private void setCompleteThrough(long timeMillis) {
+    staged = staged.toBuilder().setCompleteThroughMillis(timeMillis).build();
   }
 
   private void appendEntry(LogEntry entry, LogEntry reference, int eventCount) {
+    applyIdleHeartbeat();
     if (staged.getByteCount() - sealedByteCount >= MAX_SEGMENT_BYTES) {
       sealSegment();
     }
@@ -309,8 +322,7 @@ final class OriginLog {
             .setSequence(staged.getSequence() + 1)
             .setEventCount(staged.getEventCount() + eventCount)
             .setByteCount(staged.getByteCount() + entry.getSerializedSize())
-            .setCompleteThroughMillis(
-                Math.max(staged.getCompleteThroughMillis(), entry.getTimestampMillis()))
+            .setCompleteThroughMillis(entry.getTimestampMillis())
             .build();
   }
 

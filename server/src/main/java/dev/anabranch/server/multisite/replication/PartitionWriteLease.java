@@ -104,7 +104,7 @@ final class PartitionWriteLease implements WriteLease {
         id);
     LogEntry entry =
         LogEntry.newBuilder()
-            .setTimestampMillis(log.getNextTimestampMillis())
+            .setTimestampMillis(session.getWallClockMillis())
             .setTransition(UnsafeByteOperations.unsafeWrap(transition.bytes()))
             .build();
     log.appendTransition(entry, transition.message());

@@ -1,0 +1,72 @@
+package dev.anabranch.systemtest.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.admin.LagWindow;
+import dev.anabranch.simulator.environment.VirtualClock;
+import dev.anabranch.simulator.worker.Step;
+import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
+import io.temporal.api.enums.v1.EventType;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The wall clock of east is ahead for some time. */
+class ClockStepTest extends ThreeSiteFixture {
+  private static final Duration OFFSET = Duration.ofMinutes(10);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void lagWindowStartsBeforeTheLostWriteOnceTheClockIsCorrected(
+      boolean writesDuringOffset, boolean writesAfterCorrection) {
+    startReplicated(AWAIT_RELEASE);
+    shiftEast(OFFSET);
+    if (writesDuringOffset) {
+      sendSignal(east, "ahead");
+      scenario.runFor(SETTLING_TIME);
+    }
+    shiftEast(OFFSET.negated());
+    if (writesAfterCorrection) {
+      sendSignal(east, "corrected");
+      scenario.awaitReplication();
+    }
+    east.holdReplication();
+    scenario.runFor(Duration.ofSeconds(1));
+    long lostWriteMillis = getEastClock().getWallClockMillis();
+    sendSignal(east, "lost");
+
+    central.getClient().failOverByForce();
+
+    LagWindow window = central.getClient().describeNamespace().getWindowsList().getLast();
+    assertThat(Timestamps.toMillis(window.getStartTime()))
+        .isBetween(lostWriteMillis - SETTLING_TIME.toMillis(), lostWriteMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "New timers wait until the wall clock reaches the workflow's last timestamp",
+      withExceptions = AssertionError.class)
+  void timerFiresOnTimeAfterAMoveFromASiteWhoseClockIsAhead() {
+    shiftEast(OFFSET);
+    startReplicated(new Step.Sleep(Duration.ofSeconds(1)));
+    central.getClient().failOverGracefully();
+    central.startWorker();
+
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(getEvents(central, EventType.EVENT_TYPE_TIMER_FIRED)).hasSize(1);
+  }
+
+  private void shiftEast(Duration offset) {
+    east.getNodes().forEach(node -> node.getMachine().getClock().shiftWallClock(offset));
+    scenario.runFor(SETTLING_TIME);
+  }
+
+  private VirtualClock getEastClock() {
+    return east.getNodes().getFirst().getMachine().getClock();
+  }
+}
