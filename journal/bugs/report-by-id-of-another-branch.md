@@ -10,7 +10,7 @@
   | The lost attempt has the longer timeout | The refusal ended with the timeout of the winner's activity | It lasts until the lag window closes |
   | Each site started the workflow ID, and the report has no run ID | Only runs older than the failover were checked | Without a run ID, every run is checked |
   | IDs such as `step-3` | Only generated IDs were compared with stored losing branches | Any ID is, if no codec has changed the input |
-  | The lost step has stored this report, and its worker repeats it | Only running attempts counted | An equal outcome counts too |
+  | The lost step has stored this report, and its worker repeats it | Only running attempts counted | An equal outcome counts too, unless the winner has ended that step as well. A tester showed that the next step with a reused business ID was otherwise refused |
 
 - **What remains.** While the old site is down, `step-3` cannot be told from `customs-filing-4711`. Refusing both would stop the recommended use of reports by ID for the whole outage.
   A report that arrives after its attempt's timeout is not recognized either. Without that end, the winner's step could never be completed by ID.

@@ -281,6 +281,19 @@ class ActivityIdConflictTest {
   }
 
   @Test
+  void nextStepWithTheIdOfASalvagedStepIsCompletedByAnEqualResult() {
+    strandActivity("approval");
+    completeInRun(eastWorker.getClient(), "");
+    forkAtWest("order-A");
+    deliverTail();
+    startActivity(westWorker, "order-B", LOST_TIMEOUT_SECONDS);
+
+    completeById();
+
+    assertThat(countResults()).isEqualTo(2);
+  }
+
+  @Test
   void resultIsAcceptedIfBothStepsHaveOneInput() {
     strandActivity("1");
     forkAtWest("order-A");

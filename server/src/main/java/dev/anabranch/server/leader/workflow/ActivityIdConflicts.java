@@ -27,6 +27,7 @@ import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.LagWindows;
@@ -34,6 +35,8 @@ import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -62,8 +65,8 @@ final class ActivityIdConflicts {
   /** The start-to-close timeout of the lost step while an attempt is running, or else 0. */
   private long attemptTimeoutMillis;
 
-  /** The same for a lost step that has ended with this report, which its worker can repeat. */
-  private long repeatTimeoutMillis;
+  /** The same for each lost step that has ended with this report, which its worker can repeat. */
+  private final Map<Long, Long> repeatTimeoutMillisByStepKey = new HashMap<>();
 
   private ActivityIdConflicts(TaskToken token, Message report, PendingActivity activity) {
     this.token = token;
@@ -223,9 +226,12 @@ final class ActivityIdConflicts {
               long timeoutMillis = 0;
               for (Branch loser : tree.getLosingBranches()) {
                 var scan = new ActivityIdConflicts(token, report, activity);
-                rows.scanTransitions(
-                    loser.getRangesAfter(loser.findForkPoint(tree.getWinningBranch())),
-                    scan::addTransition);
+                Branch winner = tree.getWinningBranch();
+                TransitionId forkId = loser.findForkPoint(winner);
+                rows.scanTransitions(loser.getRangesAfter(forkId), scan::addTransition);
+                if (!scan.repeatTimeoutMillisByStepKey.isEmpty()) {
+                  rows.scanTransitions(winner.getRangesAfter(forkId), scan::removeSharedSteps);
+                }
                 timeoutMillis = Math.max(timeoutMillis, scan.getTimeoutMillis());
               }
               return Duration.ofMillis(timeoutMillis);
@@ -233,7 +239,14 @@ final class ActivityIdConflicts {
   }
 
   private long getTimeoutMillis() {
-    return Math.max(attemptTimeoutMillis, repeatTimeoutMillis);
+    return repeatTimeoutMillisByStepKey.values().stream().reduce(attemptTimeoutMillis, Math::max);
+  }
+
+  /** A workflow that has ended the same step on the winner merely uses the ID again. */
+  private boolean removeSharedSteps(Transition transition) {
+    Transitions.getCompletedSteps(transition)
+        .forEach(step -> repeatTimeoutMillisByStepKey.remove(step.getReceipt().getStepKey()));
+    return !repeatTimeoutMillisByStepKey.isEmpty();
   }
 
   private boolean addTransition(Transition transition) {
@@ -258,9 +271,11 @@ final class ActivityIdConflicts {
       lostScheduledEvent = HistoryEvent.getDefaultInstance();
     } else if (eventId != 0) {
       if ((record.hasStep() || record.hasFailedStep())
-          && EventReferences.getInitiatingEventId(event) == eventId
-          && ReportedOutcomes.matchesStep(report, Transitions.createStep(id, runId, record))) {
-        repeatTimeoutMillis = Math.max(repeatTimeoutMillis, getLostTimeoutMillis());
+          && EventReferences.getInitiatingEventId(event) == eventId) {
+        CompletedStep step = Transitions.createStep(id, runId, record);
+        if (ReportedOutcomes.matchesStep(report, step)) {
+          repeatTimeoutMillisByStepKey.put(step.getReceipt().getStepKey(), getLostTimeoutMillis());
+        }
       }
       trackAttempt(record, eventId);
     }
