@@ -219,8 +219,8 @@ final class OriginLog {
    * {@code maxBytes}. The result starts later, or is empty, if that segment has been trimmed.
    */
   CompletableFuture<LogSegment> readSegment(long firstSequence, int maxBytes) {
-    SegmentReader segments = new SegmentReader(maxBytes);
     if (isInTail(firstSequence)) {
+      SegmentReader segments = new SegmentReader(maxBytes);
       for (LogSegment segment : tail) {
         if (segment.getEnd().getSequence() >= firstSequence && !segments.addSegment(segment)) {
           break;
@@ -234,6 +234,8 @@ final class OriginLog {
         .leader()
         .readBulk(
             reader -> {
+              // The query runs again after the repair of a page.
+              SegmentReader segments = new SegmentReader(maxBytes);
               reader.scan(
                   startKey,
                   endKey,
