@@ -1,6 +1,6 @@
 # A read of the origin log failed when it was repeated after a page repair
 
-- **Found by** the simulator (seed 211, with unreadable pages), before the release.
+- **Found by** the simulator (seed 211, with unreadable pages). Release 0.4.0 has the same code.
 - **Symptom.** A peer's fetch failed with "the snapshot is closed".
 - **Cause.** A query that meets a corrupt page runs again after the repair. `OriginLog.readSegment` created its `SegmentReader` outside the query, so the second run had the first one's
   closed snapshot. It also had the entries read so far, which it could have returned twice.
