@@ -119,6 +119,10 @@ public final class CallContext {
     return clientAddress;
   }
 
+  long getElapsedNanos() {
+    return clock.getMonotonicNanos() - startNanos;
+  }
+
   /** Returns the time until the deadline, or zero after it. */
   public Duration getRemainingTime() {
     return getTimeUntil(deadlineNanos);

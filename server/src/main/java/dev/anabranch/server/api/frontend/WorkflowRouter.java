@@ -420,8 +420,7 @@ public final class WorkflowRouter {
         return;
       }
       admission.recordLatency(method, latencyNanos - reply.getConfirmationWaitNanos());
-      long callNanos = runtime.getClock().getMonotonicNanos() - startNanos;
-      durations.recordReply(method, key, reply, callNanos, latencyNanos);
+      durations.recordReply(method, key, reply, context.getElapsedNanos(), latencyNanos);
       deliverTasks(claims, reply);
       result.complete(reply);
     }
