@@ -70,10 +70,9 @@ final class ActiveSiteRouter implements ClientInterceptor, AutoCloseable {
     Channel channel =
         candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())).channel();
     ClientCall<Q, R> call = channel.newCall(method, options);
-    boolean needsStart =
-        method.equals(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod())
-            || method.equals(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod());
-    return toleratesStrandedStarts && needsStart ? new SiteSwitch.SignalCall<>(call) : call;
+    return toleratesStrandedStarts && needsStartedWorkflow(method)
+        ? new SiteSwitch.SignalCall<>(call)
+        : call;
   }
 
   @Override
@@ -94,6 +93,14 @@ final class ActiveSiteRouter implements ClientInterceptor, AutoCloseable {
         return new BackoffCall<>(next.newCall(method, options));
       }
     };
+  }
+
+  /** Compares names, because {@link SingleWakeUpInterceptor} replaces a call's descriptor. */
+  static boolean needsStartedWorkflow(MethodDescriptor<?, ?> method) {
+    String name = method.getFullMethodName();
+    return name.equals(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod().getFullMethodName())
+        || name.equals(
+            WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod().getFullMethodName());
   }
 
   private static Node connectNode(String address) {

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.testkit.client.SiteClient;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.enums.v1.TaskQueueKind;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -193,6 +194,14 @@ final class ProtocolWorker implements BenchWorker {
       if (firstEventId != 1) {
         String workflowId = task.getWorkflowExecution().getWorkflowId();
         List<HistoryEvent> history = callWithRetries(() -> client.readHistory(workflowId, runId));
+        if (history.size() < firstEventId - 1) {
+          // The task is from a branch that has rolled back since.
+          throw Status.ABORTED
+              .withDescription(
+                  "the history of %s has %d events, but its task begins at event %d"
+                      .formatted(workflowId, history.size(), firstEventId))
+              .asRuntimeException();
+        }
         events.addAll(0, history.subList(0, (int) firstEventId - 1));
       }
       replayer = new ScriptReplayer(events.getFirst(), normalQueue.getName());
