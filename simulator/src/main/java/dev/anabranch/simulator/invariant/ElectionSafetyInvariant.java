@@ -42,7 +42,12 @@ final class ElectionSafetyInvariant {
     NodeId leader = status.leader();
     if (leader != null) {
       String site = status.group().kind() == GroupKind.GLOBAL_METADATA ? "" : node.site();
-      Term term = new Term(site, status.group(), status.term(), duplicateNodes.contains(leader));
+      Term term =
+          new Term(
+              site,
+              status.group(),
+              status.term(),
+              !site.isEmpty() && duplicateNodes.contains(leader));
       NodeId knownLeader = leaders.computeIfAbsent(term, _ -> leader);
       verify(knownLeader.equals(leader), "both %s and %s lead %s", knownLeader, leader, term);
     }

@@ -40,6 +40,7 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     SimulatedNode currentNode = east.getNodes().getLast();
 
     NetworkFault cut = cutOffFounders();
+    east.expectDuplicateNodes(founders);
     startFounders(hasEmptyDisks ? List.of() : images);
     east.initSite();
     scenario.waitUntil("the founders have formed a site", founders.getFirst()::isReady);
@@ -78,6 +79,7 @@ final class DuplicateSiteTest extends FormerNodesFixture {
 
     NetworkFault cut = isolateCurrentNodes();
     scenario.runFor(Duration.ofSeconds(10));
+    east.expectDuplicateNodes(founders);
     startFounders(hasEmptyDisks ? List.of() : images);
 
     if (hasEmptyDisks) {
@@ -118,6 +120,7 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     isolateCurrentNodes();
     scenario.runFor(Duration.ofSeconds(10));
 
+    east.expectDuplicateNodes(founders);
     startFounders(images);
 
     verifyFoundersServeNothing();
@@ -143,6 +146,7 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     List<SimulatedNode> currentNodes = addNodes();
     founders.forEach(this::removeNode);
     east.killNodes();
+    east.expectDuplicateNodes(founders);
     startFounders(images);
     scenario.runFor(Duration.ofSeconds(15).plusMillis(delayMillis));
     east.expectSecondFounding();
@@ -202,6 +206,7 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     otherSites.forEach(SimulatedSite::startNodes);
     scenario.runFor(SETTLING_TIME);
 
+    east.expectDuplicateNodes(founders);
     startFounders(images);
 
     verifyFoundersServeNothing();

@@ -74,6 +74,7 @@ abstract class FormerNodesFixture {
     createClient(currentNodes.getFirst(), LOCAL_NAMESPACE)
         .startWorkflow("shipment", new Step.AwaitSignal("released"));
     east.killNodes();
+    east.expectDuplicateNodes(founders);
     startFounders(images);
     scenario.runFor(Duration.ofSeconds(6));
     for (int index = 0; index < restartCount; index++) {
@@ -120,9 +121,6 @@ abstract class FormerNodesFixture {
   /** Wipes their disks if {@code images} is empty. */
   void startFounders(List<VirtualDisk.Image> images) {
     east.expectSecondFounding();
-    if (!images.isEmpty()) {
-      east.expectDuplicateNodes(founders);
-    }
     for (int index = 0; index < founders.size(); index++) {
       SimulatedNode founder = founders.get(index);
       if (images.isEmpty()) {
