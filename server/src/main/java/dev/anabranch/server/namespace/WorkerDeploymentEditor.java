@@ -72,7 +72,7 @@ public final class WorkerDeploymentEditor {
 
   private void editDeployment() {
     switch (command.getKindCase()) {
-      case REGISTER_QUEUE -> registerQueue(command.getRegisterQueue());
+      case REGISTER_QUEUE -> registerQueues(command.getRegisterQueue());
       case SET_CURRENT -> setCurrentVersion(command.getSetCurrent());
       case SET_RAMPING -> setRampingVersion(command.getSetRamping());
       case SET_MANAGER -> setManager(command.getSetManager());
@@ -96,6 +96,16 @@ public final class WorkerDeploymentEditor {
         .setTaskRouting(
             TaskRoutingBuilder.buildRouting(deployments.values(), Timestamps.toMillis(now)))
         .build();
+  }
+
+  private void registerQueues(QueueRegistration registration) {
+    registerQueue(registration);
+    for (QueueRegistration furtherQueue : registration.getFurtherQueuesList()) {
+      if (getOrCreateVersion().getTaskQueueInfosCount() < MAX_QUEUE_COUNT
+          && getTotalByteCount() < MAX_TOTAL_BYTES) {
+        registerQueue(furtherQueue);
+      }
+    }
   }
 
   private void registerQueue(QueueRegistration registration) {
@@ -378,12 +388,17 @@ public final class WorkerDeploymentEditor {
   }
 
   private void checkTotalSize() {
-    int byteCount =
-        namespace.getSettings().getWorkerDeploymentsMap().values().stream()
-            .mapToInt(WorkerDeploymentRecord::getSerializedSize)
-            .sum();
     Errors.requireBelowLimit(
-        "bytes of worker deployments in this namespace", byteCount, MAX_TOTAL_BYTES);
+        "bytes of worker deployments in this namespace", getTotalByteCount(), MAX_TOTAL_BYTES);
+  }
+
+  /** Includes this command's changes so far. */
+  private int getTotalByteCount() {
+    return deployment.build().getSerializedSize()
+        + namespace.getSettings().getWorkerDeploymentsMap().entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(command.getDeploymentName()))
+            .mapToInt(entry -> entry.getValue().getSerializedSize())
+            .sum();
   }
 
   private RoutingConfig.Builder getRoutingBuilder() {

@@ -8,7 +8,6 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.versioning.QueueRegistration;
 import dev.anabranch.protocol.versioning.QueueRouting;
 import dev.anabranch.protocol.versioning.WorkerDeploymentRecord;
 import dev.anabranch.server.api.frontend.CallContext;
@@ -30,6 +29,7 @@ final class VersionLifecycle implements PollRegistrar {
   private static final int MAX_PENDING_REGISTRATION_COUNT = 1_000;
 
   private final DeploymentStore store;
+  private final RegistrationSender sender;
   private final Drainage drainage;
   private final Matcher matcher;
   private final NodeClock clock;
@@ -39,6 +39,7 @@ final class VersionLifecycle implements PollRegistrar {
   VersionLifecycle(DeploymentStore store, Drainage drainage, Matcher matcher, NodeClock clock) {
     this.clock = clock;
     this.store = store;
+    this.sender = new RegistrationSender(store, pendingRegistrations.keySet());
     this.drainage = drainage;
     this.matcher = matcher;
   }
@@ -94,10 +95,6 @@ final class VersionLifecycle implements PollRegistrar {
     if (earlierRegistration != null) {
       return earlierRegistration;
     }
-    var command =
-        DeploymentStore.createCommand(version.getDeploymentName(), version.getBuildId())
-            .setRegisterQueue(
-                QueueRegistration.newBuilder().setName(queue.name()).setType(queue.getType()));
     boolean isFull =
         WorkerDeployments.findVersionIndex(deployment, version.getBuildId()) < 0
             && deployment.getVersionsCount() >= WorkerDeployments.MAX_VERSION_COUNT;
@@ -105,7 +102,7 @@ final class VersionLifecycle implements PollRegistrar {
         isFull ? deleteOldestVersion(namespace, deployment, context) : completedFuture(namespace);
     Futures.forwardResult(
         deletion
-            .thenCompose(_ -> store.executeCommand(namespace, command, context::getReplyTime))
+            .thenCompose(_ -> sender.registerQueue(namespace, queue, context))
             .whenComplete((_, _) -> pendingRegistrations.remove(queue, registration)),
         registration);
     return registration;
