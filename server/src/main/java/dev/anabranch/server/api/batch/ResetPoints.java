@@ -131,9 +131,8 @@ record ResetPoints(ServerCalls calls, String namespace, WorkflowExecution run) {
                       .getBuildId()
                       .equals(options.getBuildId())) {
                 throw Errors.createFailedPrecondition(
-                    "Run %s would stay pinned to build '%s': the build's first run is deleted, or over %d runs back. Reset it with a versioning override."
-                        .formatted(
-                            point.run().getRunId(), options.getBuildId(), MAX_SEARCHED_RUN_COUNT));
+                    "Run %s would stay pinned to build '%s': the build's first run is deleted, or over %d runs back. Reset it with a versioning override.",
+                    point.run().getRunId(), options.getBuildId(), MAX_SEARCHED_RUN_COUNT);
               }
               return point;
             });
