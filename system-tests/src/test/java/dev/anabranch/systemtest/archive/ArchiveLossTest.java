@@ -1,6 +1,7 @@
 package dev.anabranch.systemtest.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
@@ -15,6 +16,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that loses or replaces objects after their upload. */
 class ArchiveLossTest extends ArchiveFixture {
@@ -136,6 +138,17 @@ class ArchiveLossTest extends ArchiveFixture {
 
     assertThat(west.getClient().getHistory(WORKFLOW_ID, runId)).isEqualTo(events);
     assertThat(readFeed().runs.getLast().events()).isEqualTo(events);
+  }
+
+  @Test
+  @ExpectedToFail("A read falls back to an earlier version if the newest copy's batch is lost")
+  void lossOfTheNewestCopyDoesNotExposeAnotherVersion() {
+    storedVersionOfARunReplacesALaterOneOfAnotherRestore();
+    String runId = readFeed().listRunIds().getLast();
+    objectStore.getObjects().remove(getBatchUrl(2));
+
+    assertThatThrownBy(() -> west.getClient().getHistory(WORKFLOW_ID, runId))
+        .hasMessageContaining(getBatchUrl(2));
   }
 
   private String archiveRun(Duration runTime) {
