@@ -9,6 +9,7 @@
 **Fix.**
 
 - `HistoryLimit.enforceMargin` runs after every decision, and terminates a run that grows 4 MiB or 4,096 events beyond the limit. The margin keeps what 0.4.0 promised: the next workflow task can still close a run that has crossed the limit.
+  It applies from format version 5, so `OversizedHistoryScenarioTest` now builds its history at version 4, and then upgrades.
 - A history is read in pages of 2 MiB. One above 8 MiB goes to a file in the data directory, from which the store's client streams it. Offsets have 64 bits.
 - A read first streams the run once to verify its checksum, and caches the offsets and checksums of its segments of 2 MiB. Each page reads one segment. The scan outlives the call, so a retry benefits from it.
 - A removal streams the kept runs, and drops removed ones at the end of the batch.

@@ -3,6 +3,7 @@ package dev.anabranch.engine.run;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,11 @@ public final class HistoryLimit {
   /**
    * Terminates the current run if {@code decision} has grown it beyond the margin. A decision that
    * starts a workflow task leaves that to the task's outcome, because its caller awaits the task.
+   * The margin applies from format version 5, so that all sites have the same limit.
    */
   public static void enforceMargin(Decision decision) {
-    if (!decision.hasRecords()) {
+    if (!decision.hasRecords()
+        || decision.getContext().formatVersion() < FormatVersions.VERSION_5) {
       return;
     }
     RunState parentRun = decision.getParentState().getRun();

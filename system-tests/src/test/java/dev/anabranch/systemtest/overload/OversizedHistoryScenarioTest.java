@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.simulator.client.TextPayloads;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
@@ -22,7 +23,10 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Results that arrive while no workflow task runs take a history beyond its limit. */
+/**
+ * Before format version 5, results that arrive while no workflow task runs take a history far
+ * beyond its limit.
+ */
 public final class OversizedHistoryScenarioTest extends MemoryFixture {
   private static final String WORKFLOW_ID = "shipment";
   public static final String QUEUE_NAME = "uploads";
@@ -31,7 +35,7 @@ public final class OversizedHistoryScenarioTest extends MemoryFixture {
   private final WorkflowExecution run;
 
   OversizedHistoryScenarioTest() {
-    super(ONE_NODE.withPartitionCount(1));
+    super(ONE_NODE.withPartitionCount(1), FormatVersions.VERSION_4);
     ManualTasks.startWorkflow(scenario, WORKFLOW_ID, QUEUE_NAME);
     ManualTasks.completeTask(
         east.getClient(),
@@ -44,6 +48,8 @@ public final class OversizedHistoryScenarioTest extends MemoryFixture {
     for (int index = 0; index < ACTIVITY_COUNT; index++) {
       completeActivity(east.getClient(), result);
     }
+    east.upgradeFormat();
+    east.getClient().awaitActive();
 
     run = east.getClient().describeRun(WORKFLOW_ID, "").getWorkflowExecutionInfo().getExecution();
   }
