@@ -9,7 +9,6 @@ import dev.anabranch.cluster.storage.ValueFile;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
@@ -39,7 +38,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes and sites of a restore start with different backups, options or disks. */
 class RestoreFoundingTest {
@@ -114,34 +112,6 @@ class RestoreFoundingTest {
             RetireSiteRequest.newBuilder().setSite("west").build());
 
     assertWorkflowsAcceptSignals(scenario);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A namespace whose sites all stay down blocks their retirement",
-      withExceptions = AssertionError.class)
-  void lostSitesAreRetiredAlthoughANamespaceHasNoOther() throws IOException {
-    Scenario scenario = startWithWorkflows(THREE_SITES);
-    SimulatedSite east = scenario.getSite("east");
-    east.getClient()
-        .call(
-            AdminServiceGrpc.getCreateNamespaceMethod(),
-            CreateNamespaceRequest.newBuilder()
-                .setNamespace("regional")
-                .setActiveSite("central")
-                .addAllSites(List.of("central", "west"))
-                .build());
-    SimulatedBackup backup = createBackup(east);
-    scenario.loseAllSites();
-    backup.restoreSite(east, THREE_SITES, true);
-    scenario.runFor(RESTORE_DURATION);
-
-    for (String site : List.of("west", "central")) {
-      // The first attempt starts the wait for the site's lease.
-      boolean isRetired = tryRetireSite(east, site);
-      scenario.runFor(RESTORE_DURATION.multipliedBy(3));
-      assertThat(isRetired || tryRetireSite(east, site)).as("retirement of %s", site).isTrue();
-    }
   }
 
   @ParameterizedTest
@@ -486,7 +456,7 @@ class RestoreFoundingTest {
         () -> !client.describeNamespace().getNamespace().hasSiteChange());
   }
 
-  private static boolean tryRetireSite(SimulatedSite site, String retiredSite) {
+  static boolean tryRetireSite(SimulatedSite site, String retiredSite) {
     return catchThrowableOfType(
             ApiException.class,
             () ->
