@@ -2,11 +2,16 @@ package dev.anabranch.systemtest.signals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.rpc.Code;
+import dev.anabranch.protocol.namespace.Durability;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The acknowledged delivery of a late signal survives a failover. */
 class StrandedLateSignalTest extends PaymentFixture {
@@ -56,6 +61,27 @@ class StrandedLateSignalTest extends PaymentFixture {
     west.getClient().failOverByForce();
 
     assertThat(getSignals(west)).contains(signal.getRequestId());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The retry of a late signal gets OK, also if no attempt was acknowledged",
+      withExceptions = AssertionError.class)
+  void retryOfALateSignalThatWasNeverConfirmedIsRefused() {
+    updateSettings(
+        scenario,
+        SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    var signal = scenario.getRequests().createSignal(WORKFLOW_ID, "paid");
+    sendUnacknowledged(east, WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal);
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    finishScenario();
+    assertThat(listLateSignalIds(central)).hasSize(1);
+
+    assertThat(catchApiException(() -> central.getClient().sendSignal(signal)).getCode())
+        .isEqualTo(Code.NOT_FOUND);
   }
 
   private SignalWorkflowExecutionRequest createLateSignal() {
