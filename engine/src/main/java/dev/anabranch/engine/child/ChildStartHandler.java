@@ -82,8 +82,15 @@ public final class ChildStartHandler {
     return MessageReply.getDefaultInstance();
   }
 
+  /** Returns whether {@code message} started the chain of the current run, even a deleted one. */
+  public static boolean hasStartedLastChain(Decision decision, WorkflowMessage message) {
+    return decision.hasRun()
+        ? isStartedBy(decision.getRun(), message)
+        : message.getId().equals(decision.getState().getDeletedParentMessageId());
+  }
+
   /** Returns whether {@code message} started the chain of {@code run}. */
-  public static boolean isStartedBy(RunState run, WorkflowMessage message) {
+  private static boolean isStartedBy(RunState run, WorkflowMessage message) {
     return message.getId().equals(run.getOrigin().getParentMessageId());
   }
 

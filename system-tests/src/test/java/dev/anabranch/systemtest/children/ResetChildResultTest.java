@@ -9,14 +9,16 @@ import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A reset parent gets the result of the last run of its child. */
 class ResetChildResultTest extends PaymentFixture {
   private static final String CHILD_ID = "child";
 
-  @Test
-  void childThatWasResetAndHasLostItsIdIsCompleted() {
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void childThatWasResetIsCompleted(boolean isLastRunDeleted, boolean isIdReused) {
     startReplicated(AWAIT_RELEASE);
     issueCommand(
         east,
@@ -26,7 +28,13 @@ class ResetChildResultTest extends PaymentFixture {
     issueCommand(east, CHILD_ID);
     resetToLastTask(CHILD_ID);
     completeWorkflow(east, CHILD_ID);
-    east.getClient().startWorkflow(CHILD_ID, AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(2));
+    if (isLastRunDeleted) {
+      deleteRun(east, CHILD_ID, "");
+    }
+    if (isIdReused) {
+      east.getClient().startWorkflow(CHILD_ID, AWAIT_RELEASE);
+    }
 
     resetToLastTask(WORKFLOW_ID);
     scenario.runFor(Duration.ofSeconds(2));

@@ -316,7 +316,7 @@ final class MessageDelivery {
         message.hasChildStart()
             && closedRun.isPresent()
             && !message.getChildStart().hasRecordedResultEvent()
-            && !ChildStartHandler.isStartedBy(decision.getRun(), message);
+            && !ChildStartHandler.hasStartedLastChain(decision, message);
     MessageReply reply =
         isEarlierChild
             ? ChildStartHandler.adoptChild(key.workflowId(), closedRun.orElseThrow())
