@@ -11,3 +11,6 @@
 - **Cost.** After a failback, a lost failure is not salvaged if both branches share an earlier failed attempt and the winner has stranded transitions of that
   attempt's version. The winner then makes its own next attempt.
 - **Why the simulator missed it.** No invariant forbade a salvage, and `SavedStepInvariant` compared versions as the handler did.
+
+A review (by a model) found `SavedStepInvariant.checkNotFailed` weaker than before in three cases. It again rejects a start after the final failure on the same branch.
+It still checks only the failure of the highest version, and accepts a start before the fork if the branch has a later transition of that version, because the state has only an attempt's version.

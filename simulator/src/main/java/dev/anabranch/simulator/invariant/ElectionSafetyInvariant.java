@@ -22,7 +22,8 @@ final class ElectionSafetyInvariant {
   private record Term(String site, GroupId group, long number, boolean isDuplicate) {}
 
   /** These nodes run on disk copies, as second groups that reuse the terms of the first. */
-  void addDuplicateNodes(List<NodeId> nodes) {
+  void setDuplicateNodes(List<NodeId> nodes) {
+    duplicateNodes.clear();
     duplicateNodes.addAll(nodes);
   }
 

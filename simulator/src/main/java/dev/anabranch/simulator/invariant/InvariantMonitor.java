@@ -148,7 +148,7 @@ public final class InvariantMonitor implements WorkerListener {
   }
 
   public void observeDuplicateNodes(List<NodeId> nodes) {
-    electionInvariant.addDuplicateNodes(nodes);
+    electionInvariant.setDuplicateNodes(nodes);
   }
 
   /** Adds the invariants of control operations and refusals, for the calls from now on. */

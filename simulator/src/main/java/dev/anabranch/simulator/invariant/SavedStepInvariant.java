@@ -144,6 +144,7 @@ final class SavedStepInvariant implements Invariant {
     boolean canHaveOwnAttempt =
         startsByStep.get(stepHash).stream()
             .filter(dispatch::descendsFrom)
+            .filter(start -> !dispatch.descendsFrom(failure) || !failure.descendsFrom(start))
             .anyMatch(
                 start ->
                     ownTransitions.stream()

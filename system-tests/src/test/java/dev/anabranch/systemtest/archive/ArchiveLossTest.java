@@ -126,6 +126,10 @@ class ArchiveLossTest extends ArchiveFixture {
 
   @Test
   void storedVersionOfARunReplacesALaterOneOfAnotherRestore() {
+    verifyReplacementOfAnotherVersion();
+  }
+
+  private void verifyReplacementOfAnotherVersion() {
     // The same seed gives both deployments the same IDs, as two restores of one backup have.
     ArchiveLossTest other = new ArchiveLossTest();
     String runId = archiveRun(Duration.ZERO);
@@ -141,9 +145,11 @@ class ArchiveLossTest extends ArchiveFixture {
   }
 
   @Test
-  @ExpectedToFail("A read falls back to an earlier version if the newest copy's batch is lost")
+  @ExpectedToFail(
+      value = "A read falls back to an earlier version if the newest copy's batch is lost",
+      withExceptions = AssertionError.class)
   void lossOfTheNewestCopyDoesNotExposeAnotherVersion() {
-    storedVersionOfARunReplacesALaterOneOfAnotherRestore();
+    verifyReplacementOfAnotherVersion();
     String runId = readFeed().listRunIds().getLast();
     objectStore.getObjects().remove(getBatchUrl(2));
 

@@ -334,6 +334,7 @@ final class DuplicateSiteTest extends FormerNodesFixture {
     scenario.runFor(Duration.ofSeconds(5));
 
     assertThat(founders).noneMatch(founder -> founder.getMachine().isRunning());
+    east.expectDuplicateNodes(List.of());
     founders.forEach(SimulatedNode::start);
     verifyDataAfterStart(currentNodes);
     assertThat(founders).allMatch(SimulatedNode::isReady);
