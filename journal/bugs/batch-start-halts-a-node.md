@@ -2,7 +2,7 @@
 
 - **Found by** `check --scenario failover --seed 1 --outage 30s` on a busy machine, before any release had it.
 - **Symptom.** The node that led the batch's partition halted with "the session is used off its loop".
-- **Cause.** [The new cutoff](../../server/src/main/java/dev/anabranch/server/api/batch/BatchTargets.java) asks every partition, and one refused because the site was no longer active.
+- **Cause.** [The new cutoff](batch-cutoff-from-a-wrong-clock.md) asks every partition, and one refused because the site was no longer active.
   `thenComposeAsync` returns only a result to the loop. The failure went on in the network's thread, where the endpoint read the workflow.
   Earlier releases had the same path, but their call could not get that refusal.
 - **Fix.** `WorkflowEndpoint` returns every handler's failure to the partition's loop. That also covers the description of a schedule.

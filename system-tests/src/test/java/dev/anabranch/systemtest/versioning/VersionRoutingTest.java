@@ -40,6 +40,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each task goes to the workers of its run's version, also through a rollback. */
 class VersionRoutingTest extends VersioningFixture {
@@ -267,6 +268,33 @@ class VersionRoutingTest extends VersioningFixture {
     assertThat(resetEvent.getWorkflowTaskFailedEventAttributes().getBaseRunId())
         .isEqualTo(firstRunId);
     assertThat(listBuildIds(east, WORKFLOW_ID)).containsExactly("good", "good");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reset takes no override from the run of an earlier reset",
+      withExceptions = AssertionError.class)
+  void overrideSurvivesASecondResetOfTheFirstRun() {
+    startWorker(east, "1", VERSIONING_BEHAVIOR_PINNED);
+    startWorker(east, "2", VERSIONING_BEHAVIOR_PINNED);
+    setCurrentVersion("1");
+    ScenarioClient client = east.getClient();
+    String firstRunId = client.startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    long eventId = getEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED).getFirst().getEventId();
+    var firstRun = RequestFactory.createExecution(WORKFLOW_ID, firstRunId);
+    var resetMethod = WorkflowServiceGrpc.getResetWorkflowExecutionMethod();
+    client.call(resetMethod, scenario.getRequests().createReset(firstRun, eventId));
+    client.call(
+        WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
+        REQUESTS.createPinnedOverride(WORKFLOW_ID, "2"));
+    sendSignal(east, "step");
+    scenario.runFor(Duration.ofSeconds(5));
+
+    client.call(resetMethod, scenario.getRequests().createReset(firstRun, eventId));
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(listBuildIds(east, WORKFLOW_ID).getLast()).isEqualTo("2");
   }
 
   @Test
