@@ -30,6 +30,9 @@ final class DiskFaults {
 
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
+  /** A slow disk serves this many reads in the time of one sync. */
+  private static final int READS_PER_SYNC = 10;
+
   private static final int MAX_COPY_AGE_MILLIS = 800;
 
   private final Scenario scenario;
@@ -90,8 +93,15 @@ final class DiskFaults {
   }
 
   void slowDisk(VirtualDisk disk, Duration duration) {
-    disk.setSyncLatency(Duration.ofMillis(random.nextInt(10, 1500)));
-    scheduleAction.accept(duration, () -> disk.setSyncLatency(VirtualDisk.DEFAULT_SYNC_LATENCY));
+    Duration syncLatency = Duration.ofMillis(random.nextInt(10, 1500));
+    disk.setSyncLatency(syncLatency);
+    disk.setReadLatency(syncLatency.dividedBy(READS_PER_SYNC));
+    scheduleAction.accept(
+        duration,
+        () -> {
+          disk.setSyncLatency(VirtualDisk.DEFAULT_SYNC_LATENCY);
+          disk.setReadLatency(Duration.ZERO);
+        });
   }
 
   void failDisk(SimulatedNode node, Duration duration) {

@@ -34,6 +34,9 @@ public interface Partition {
 
   HistoryReader getHistoryReader();
 
+  /** Returns the node's permits for workflow tasks whose history is yet to be read. */
+  MemoryBudget getTaskReadPermits();
+
   BackgroundPacer getPacer();
 
   PendingInputDrainer getPendingInputDrainer();

@@ -156,6 +156,11 @@ public final class WorkflowStore implements Partition {
   }
 
   @Override
+  public MemoryBudget getTaskReadPermits() {
+    return context.getTaskReadPermits();
+  }
+
+  @Override
   public BackgroundPacer getPacer() {
     return pacer;
   }

@@ -13,6 +13,8 @@ import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.entry.InputLookup;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
+import dev.anabranch.server.partition.history.EncodedEvents;
+import dev.anabranch.server.partition.history.RecentEvents;
 import dev.anabranch.server.partition.metrics.CallTimer;
 import dev.anabranch.server.partition.metrics.StepPhase;
 import dev.anabranch.server.partition.store.WorkflowKey;
@@ -58,6 +60,16 @@ public final class WorkflowTransaction {
     if (callTimer != null) {
       callTimer.endPhase(phase);
     }
+  }
+
+  /** Returns whether the current run's events from {@code firstEventId} on need no store read. */
+  public boolean hasEventsInMemory(long firstEventId) {
+    RunState storedRun = entry.getState().getRun();
+    RecentEvents events = entry.getRecentEvents();
+    EncodedEvents earlier = events.earlier();
+    int eventCount = events.unseen().count() + (earlier == null ? 0 : earlier.count());
+    return storedRun.getNextEventId() - eventCount <= firstEventId
+        || !storedRun.getRunId().equals(decision.getRun().getRunId());
   }
 
   /** Returns the time from the previous transition to this decision. */

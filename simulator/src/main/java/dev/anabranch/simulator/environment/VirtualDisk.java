@@ -48,6 +48,7 @@ public final class VirtualDisk {
 
   private FileTable fileTable = new FileTable();
   private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
+  private long readLatencyNanos;
   private Consumer<List<Map.Entry<byte[], byte[]>>> putListener = _ -> {};
   private Consumer<byte[]> readListener = _ -> {};
   private Consumer<byte[]> scanListener = _ -> {};
@@ -73,6 +74,11 @@ public final class VirtualDisk {
     syncLatencyNanos = latency.toNanos();
   }
 
+  /** Sets the time for which a lookup or scan of the store blocks its thread. The default is 0. */
+  public void setReadLatency(Duration latency) {
+    readLatencyNanos = latency.toNanos();
+  }
+
   /** Makes flushes, and writes that extend a file, fail. */
   public void setFull(boolean isFull) {
     this.isFull = isFull;
@@ -94,6 +100,7 @@ public final class VirtualDisk {
   /** Ends the faults that the methods above have set. */
   public void healFaults() {
     setSyncLatency(DEFAULT_SYNC_LATENCY);
+    setReadLatency(Duration.ZERO);
     setFull(false);
     setSyncFailing(false);
     cutPowerDuringSync(0);
@@ -115,6 +122,10 @@ public final class VirtualDisk {
 
   void reportRead(byte[] firstKey) {
     readListener.accept(firstKey);
+    TaskQueue thread = scheduler.getCurrentQueue();
+    if (thread != null) {
+      thread.addBlockedTime(readLatencyNanos);
+    }
   }
 
   /** Returns the sorted paths of all files. */

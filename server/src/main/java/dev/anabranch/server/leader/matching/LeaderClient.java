@@ -27,6 +27,7 @@ import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,12 +127,35 @@ final class LeaderClient {
   }
 
   void findTask(PollClaim claim, String workflowId) {
+    sendSearch(claim, FindTaskRequest.newBuilder().setWorkflowId(workflowId), found -> found);
+  }
+
+  /**
+   * Delivers {@code task} if the leader confirms that it still runs. A query needs no check. The
+   * history of a workflow task is not read again.
+   */
+  void redeliverTask(PollClaim claim, StartedTask task) {
+    if (task.getKind() == TaskKind.TASK_KIND_QUERY) {
+      claim.deliverTask(task);
+      return;
+    }
+    boolean isWorkflowTask = task.getKind() == TaskKind.TASK_KIND_WORKFLOW;
+    sendSearch(
+        claim,
+        FindTaskRequest.newBuilder()
+            .setWorkflowId(TaskTokens.parseToken(task.getTaskToken()).getWorkflowId())
+            .setHasTask(isWorkflowTask),
+        found -> isWorkflowTask && found.getKind() == task.getKind() ? task : found);
+  }
+
+  private void sendSearch(
+      PollClaim claim, FindTaskRequest.Builder request, UnaryOperator<StartedTask> selectTask) {
     Poller poller = claim.getPoller();
-    var request = FindTaskRequest.newBuilder().setPoller(poller).setWorkflowId(workflowId).build();
-    WorkflowKey workflow = new WorkflowKey(poller.getQueue().getNamespaceId(), workflowId);
+    var workflow = new WorkflowKey(poller.getQueue().getNamespaceId(), request.getWorkflowId());
     Futures.handleOutcome(
-        callUntilAnswered(workflow, MatchingMethods.FIND_TASK, request),
-        (task, failure) -> claim.deliverTask(failure == null ? task : StartedTasks.NONE));
+        callUntilAnswered(workflow, MatchingMethods.FIND_TASK, request.setPoller(poller).build()),
+        (task, failure) ->
+            claim.deliverTask(failure == null ? selectTask.apply(task) : StartedTasks.NONE));
   }
 
   void releaseTask(String namespaceId, StartedTask task) {

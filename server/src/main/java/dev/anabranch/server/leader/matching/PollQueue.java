@@ -4,14 +4,12 @@ import com.google.protobuf.DoubleValue;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.FetchTasksRequest;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
-import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.protocol.matching.TaskOffer;
 import dev.anabranch.server.leader.matching.UndeliveredTasks.UndeliveredTask;
 import java.time.Duration;
@@ -105,24 +103,13 @@ final class PollQueue {
   /** Returns null if this queue has been removed from the registry. */
   @Nullable Poll addPoll(PollRequest request) {
     Poll poll = new Poll(this, request, context.getNowNanos());
-    UndeliveredTask undeliveredTask;
-    PollClaim claim = null;
     synchronized (this) {
       if (isRemoved) {
         return null;
       }
       recordPoll(request);
       polls.addPoll(poll);
-      undeliveredTask =
-          undeliveredTasks.takeTask(request, task -> context.holdsLease(key.namespaceId(), task));
-      if (undeliveredTask != null) {
-        claim =
-            claimPoll(poll, undeliveredTask.task().getClaimId(), undeliveredTask.firstClaimNanos());
-      }
       scheduleTimer(poll.getExpiryNanos());
-    }
-    if (claim != null && undeliveredTask != null) {
-      redeliverTask(claim, undeliveredTask.task());
     }
     serveIdlePolls();
     return poll;
@@ -252,22 +239,12 @@ final class PollQueue {
       }
       Poll laterPoll = canDispatch ? polls.findIdlePollOfSameWorker(claim.getPoll()) : null;
       if (laterPoll == null) {
-        holdUndeliveredTask(
-            new UndeliveredTask(claim.getPoll().getRequest(), task, claim.getFirstClaimNanos()));
+        holdUndeliveredTask(new UndeliveredTask(claim.getPoll(), task, claim.getFirstClaimNanos()));
         return;
       }
       laterClaim = claimPoll(laterPoll, task.getClaimId(), claim.getFirstClaimNanos());
     }
-    redeliverTask(laterClaim, task);
-  }
-
-  /** Delivers {@code task} if the leader confirms that it still runs. A query needs no check. */
-  private void redeliverTask(PollClaim claim, StartedTask task) {
-    if (task.getKind() == TaskKind.TASK_KIND_QUERY) {
-      deliverTask(claim, task);
-    } else {
-      leaderClient.findTask(claim, TaskTokens.parseToken(task.getTaskToken()).getWorkflowId());
-    }
+    leaderClient.redeliverTask(laterClaim, task);
   }
 
   /** Like {@link #deliverTask}, but returns false instead of holding the task. */
@@ -326,6 +303,13 @@ final class PollQueue {
     return claim;
   }
 
+  private @Nullable PollClaim claimPollForTask(UndeliveredTask held) {
+    Poll poll = polls.findIdlePollOfSameWorker(held.poll());
+    return poll == null || !context.holdsLease(key.namespaceId(), held.task())
+        ? null
+        : claimPoll(poll, held.task().getClaimId(), held.firstClaimNanos());
+  }
+
   private List<PollClaim> claimPolls(int maxCount) {
     List<PollClaim> claims = new ArrayList<>();
     while (claims.size() < maxCount && polls.getIdleCount() > 0) {
@@ -346,14 +330,17 @@ final class PollQueue {
     }
   }
 
-  /** Gives fetched hints to idle polls, and fetches more if they are needed. */
+  /** Gives idle polls the started tasks, then the fetched hints, and fetches more if needed. */
   private void serveIdlePolls() {
+    Map<PollClaim, StartedTask> redeliveries;
     List<PollClaim> claims;
     List<FetchedHints.FetchedHint> hints;
     synchronized (this) {
+      redeliveries = undeliveredTasks.claimPolls(this::claimPollForTask);
       claims = claimPolls(fetchedHints.getCount());
       hints = fetchedHints.takeHints(claims.size());
     }
+    redeliveries.forEach(leaderClient::redeliverTask);
     for (int index = 0; index < claims.size(); index++) {
       startTask(claims.get(index), hints.get(index).source(), hints.get(index).hint());
     }

@@ -66,6 +66,9 @@ final class IntakeCheck {
           .getLagLimiter()
           .checkNewWork(call.getNamespaceId(), !hadOpenRun && method.isStart());
     }
+    if (wakesWorkflow) {
+      leader.historyReads().checkNewWork(update);
+    }
     String queueName = decision.getRun().getStart().getTaskQueue().getName();
     if (wakesWorkflow || method.isStart()) {
       QueueKey queue = QueueKey.forWorkflowTasks(call.getNamespaceId(), queueName);

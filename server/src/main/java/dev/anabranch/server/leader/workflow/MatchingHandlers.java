@@ -11,11 +11,13 @@ import dev.anabranch.protocol.matching.ReleaseTaskRequest;
 import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.store.WorkflowKey;
+import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -41,7 +43,9 @@ final class MatchingHandlers {
     if (!hint.getQueryId().isEmpty()) {
       return leader.queries().startQueryTask(key, hint.getQueryId(), poller);
     }
-    if (leader.taskStarter().getLagLimiter().holdsTasks(key.namespaceId())) {
+    if (leader.taskStarter().getLagLimiter().holdsTasks(key.namespaceId())
+        || (poller.getQueue().getType() == TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW
+            && leader.historyReads().awaitsPermit(key, poller, hint))) {
       return completedFuture(StartedTasks.NONE);
     }
     leader.matcher().getBacklogWaits().recordWait(request);
@@ -77,6 +81,14 @@ final class MatchingHandlers {
     leader.taskStarter().getClaims().closeClaim(claimId);
     if (queue.isActivityQueue()) {
       return findActivity(leader, key, claimId);
+    }
+    if (request.getHasTask()) {
+      return partition.updateWorkflow(
+          key,
+          update ->
+              TaskStarter.hasWorkflowTask(update.getDecision(), claimId)
+                  ? StartedTask.newBuilder().setKind(TaskKind.TASK_KIND_WORKFLOW).build()
+                  : StartedTasks.NONE);
     }
     return partition.updateWorkflowAndAwait(
         key,

@@ -63,6 +63,7 @@ final class TaskStarter {
   private final DispatchBarrier barrier;
   private final ClaimSettlement claims;
   private final AncestorGate ancestorGate;
+  private final TaskHistoryReads historyReads;
   private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
   TaskStarter(
@@ -74,7 +75,9 @@ final class TaskStarter {
       LagLimiter lagLimiter,
       DispatchBarrier barrier,
       AncestorGate ancestorGate,
-      MultiSiteDispatcher multiSiteDispatcher) {
+      MultiSiteDispatcher multiSiteDispatcher,
+      TaskHistoryReads historyReads) {
+    this.historyReads = historyReads;
     this.partition = partition;
     this.matcher = matcher;
     this.slots = slots;
@@ -130,7 +133,7 @@ final class TaskStarter {
       }
       matcher.getBacklogWaits().recordImmediateStart(key.namespaceId(), task.taskQueue());
       Futures.handleOutcome(
-          startTask(update, task, claim.getPoller(), /* permitId= */ 0),
+          startTask(update, task, claim.getPoller(), /* hint= */ null),
           (startedTask, failure) -> {
             if (failure == null) {
               claim.deliverTask(startedTask);
@@ -174,7 +177,7 @@ final class TaskStarter {
         matcher
             .getBacklogWaits()
             .recordImmediateStart(queue.namespaceId(), tasks.get(index).taskQueue());
-        startedTasks.add(startTask(update, tasks.remove(index), poller, /* permitId= */ 0));
+        startedTasks.add(startTask(update, tasks.remove(index), poller, /* hint= */ null));
       }
     }
     return startedTasks;
@@ -231,7 +234,7 @@ final class TaskStarter {
       return completedFuture(StartedTasks.NONE);
     }
     return task != null && matchesPermit(update, task, hint)
-        ? startTask(update, task, poller, hint.getPermitId())
+        ? startTask(update, task, poller, hint)
         : completedFuture(StartedTasks.NONE);
   }
 
@@ -396,12 +399,12 @@ final class TaskStarter {
   }
 
   private CompletableFuture<StartedTask> startTask(
-      WorkflowTransaction update, DispatchableTask task, Poller poller, long permitId) {
-    return StartedTasks.addPriority(decideStart(update, task, poller, permitId), task);
+      WorkflowTransaction update, DispatchableTask task, Poller poller, @Nullable TaskHint hint) {
+    return StartedTasks.addPriority(decideStart(update, task, poller, hint), task);
   }
 
   private CompletableFuture<StartedTask> decideStart(
-      WorkflowTransaction update, DispatchableTask task, Poller poller, long permitId) {
+      WorkflowTransaction update, DispatchableTask task, Poller poller, @Nullable TaskHint hint) {
     if (claims.isClosed(poller.getClaimId())) {
       return completedFuture(StartedTasks.NONE);
     }
@@ -410,8 +413,9 @@ final class TaskStarter {
     }
     Decision decision = update.getDecision();
     String claimId = poller.getClaimId();
-    partition.getStepMetrics().recordTaskStart(update.getKey(), task);
     if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {
+      partition.getStepMetrics().recordTaskStart(update.getKey(), task);
+      long permitId = hint == null ? 0 : hint.getPermitId();
       Optional<PollActivityTaskQueueResponse> activity =
           ActivityTaskHandler.startAttempt(
               decision, task.scheduledEventId(), poller.getIdentity(), claimId, permitId);
@@ -434,8 +438,16 @@ final class TaskStarter {
         isSticky ? null : cachePolicy.findEvictionTask(poller, update, decision.getRun());
     return evictionTask != null
         ? evictionTask
-        : wrapWorkflowTask(
-            claimId, startWorkflowTask(update, poller.getIdentity(), claimId, isSticky));
+        : historyReads.startWithPermit(
+            update,
+            isSticky,
+            poller,
+            hint,
+            () -> {
+              partition.getStepMetrics().recordTaskStart(update.getKey(), task);
+              return wrapWorkflowTask(
+                  claimId, startWorkflowTask(update, poller.getIdentity(), claimId, isSticky));
+            });
   }
 
   static CompletableFuture<StartedTask> wrapWorkflowTask(
@@ -455,19 +467,7 @@ final class TaskStarter {
             : QueryTasks.addQueries(task.response(), waitingQueries);
     return update
         .getCommit()
-        .thenCompose(
-            snapshot ->
-                partition
-                    .getStepMetrics()
-                    .timeTaskHistoryRead(
-                        () ->
-                            partition
-                                .getHistoryReader()
-                                .readTaskHistory(
-                                    snapshot,
-                                    task.firstEventId(),
-                                    task.lastStoredEventId(),
-                                    task.transientEvents())))
+        .thenCompose(snapshot -> historyReads.readHistory(snapshot, task))
         .thenApply(page -> Optional.of(new WorkflowTaskResponse(response, page)));
   }
 }

@@ -22,6 +22,7 @@ record WorkflowLeader(
     AttemptSlots slots,
     MultiSiteDispatcher multiSiteDispatcher,
     TaskStarter taskStarter,
+    TaskHistoryReads historyReads,
     QueryRegistry queries,
     RefusalTable refusals,
     Topology topology)
@@ -48,6 +49,7 @@ record WorkflowLeader(
     QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());
     MultiSiteDispatcher dispatcher =
         new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);
+    TaskHistoryReads historyReads = new TaskHistoryReads(partition, matcher, runtime.getClock());
     TaskStarter taskStarter =
         new TaskStarter(
             partition,
@@ -58,7 +60,8 @@ record WorkflowLeader(
             new LagLimiter(partition, backlog),
             new DispatchBarrier(partition, backlog),
             new AncestorGate(partition, backlog, ancestors),
-            dispatcher);
+            dispatcher,
+            historyReads);
     partition.addStateListener(backlog);
     new BacklogRepair(partition, backlog).start();
     partition.addStateListener(slots);
@@ -75,6 +78,7 @@ record WorkflowLeader(
         slots,
         dispatcher,
         taskStarter,
+        historyReads,
         queries,
         refusals,
         topology);
@@ -83,6 +87,7 @@ record WorkflowLeader(
   @Override
   public void close() {
     backlog.close();
+    historyReads.close();
     multiSiteDispatcher.close();
     queries.failAllQueries();
   }

@@ -21,6 +21,9 @@ public final class PartitionContext {
 
   private static final int MAX_HISTORY_READ_COUNT = 48;
 
+  /** Covers the reads in progress, and the offers and commits that precede the next ones. */
+  private static final int TASK_READ_PERMIT_COUNT = 128;
+
   private static final long MIN_CACHE_EXCESS_BYTES = 2 << 20;
   private static final int MAX_REPORT_COUNT = 3;
 
@@ -43,6 +46,7 @@ public final class PartitionContext {
   private final MemoryBudget cacheExcessBudget;
   private final MemoryBudget queryBudget;
   private final MemoryBudget historyBudget;
+  private final MemoryBudget taskReadPermits = new MemoryBudget(TASK_READ_PERMIT_COUNT);
   private final MemoryBudget reportBudget =
       new MemoryBudget(MAX_REPORT_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget resetBudget;
@@ -81,6 +85,13 @@ public final class PartitionContext {
     this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory);
     this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
     runtime.getMeterRegistry().gauge("anabranch.pacing.rate", pacingBudget, PacingBudget::getRate);
+    registerQueueGauge("anabranch.partition.loads.waiting", loadBudget);
+    registerQueueGauge("anabranch.partition.history.reads.waiting", historyBudget);
+    registerQueueGauge("anabranch.partition.task.reads.waiting", taskReadPermits);
+  }
+
+  private void registerQueueGauge(String name, MemoryBudget budget) {
+    runtime.getMeterRegistry().gauge(name, budget, MemoryBudget::getWaitingCount);
   }
 
   public NodeRuntime getRuntime() {
@@ -154,6 +165,10 @@ public final class PartitionContext {
 
   public MemoryBudget getHistoryBudget() {
     return historyBudget;
+  }
+
+  public MemoryBudget getTaskReadPermits() {
+    return taskReadPermits;
   }
 
   public MemoryBudget getReportBudget() {
