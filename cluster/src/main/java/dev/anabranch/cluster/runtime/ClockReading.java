@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 public record ClockReading(long bootTimeNanos, long wallClockMillis) {
   public static ClockReading readClock(NodeClock clock) {
-    return new ClockReading(clock.getBootTimeNanos(), clock.getWallClockMillis());
+    return new ClockReading(clock.getBootTimeNanos(), clock.getUncorrectedWallClockMillis());
   }
 
   /** Returns the larger of the two clocks' differences from {@code start} to this reading. */

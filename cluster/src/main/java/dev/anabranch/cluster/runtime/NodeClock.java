@@ -12,4 +12,9 @@ public interface NodeClock {
 
   /** Returns milliseconds since the epoch. It can jump, and differs between nodes. */
   long getWallClockMillis();
+
+  /** Returns the machine's own wall clock, without what {@link CorrectedClock} adds. */
+  default long getUncorrectedWallClockMillis() {
+    return getWallClockMillis();
+  }
 }

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * deterministically in the simulator.
  */
 public interface NodeRuntime {
-  NodeClock getClock();
+  CorrectedClock getClock();
 
   /** Returns a generator that any thread can use. */
   RandomGenerator getRandom();

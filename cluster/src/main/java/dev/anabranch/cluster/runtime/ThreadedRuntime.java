@@ -32,7 +32,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private static final Duration IDLE_THREAD_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
-  private final NodeClock clock = new SystemClock();
+  private final CorrectedClock clock = new CorrectedClock(new SystemClock());
   private final RandomGenerator random = () -> ThreadLocalRandom.current().nextLong();
   private final List<ThreadedEventLoop> loops = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isHalted = new AtomicBoolean();
@@ -108,7 +108,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
-  public NodeClock getClock() {
+  public CorrectedClock getClock() {
     return clock;
   }
 

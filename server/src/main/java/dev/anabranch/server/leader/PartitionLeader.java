@@ -3,6 +3,7 @@ package dev.anabranch.server.leader;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.leader.migration.DroppedInputBackfill;
 import dev.anabranch.server.leader.migration.RollbackMigration;
 import dev.anabranch.server.multisite.reconciliation.PartitionReconciliation;
@@ -69,7 +70,11 @@ public final class PartitionLeader implements GroupLeader {
       PartitionContext context,
       ReplicationContext replicationContext,
       List<Function<Partition, ? extends GroupLeader>> serviceFactories) {
-    return PartitionEpochs.open(session, replicationContext)
+    NodeRuntime runtime = context.getRuntime();
+    return runtime
+        .getClock()
+        .awaitComparison(runtime.getControlLoop())
+        .thenComposeAsync(_ -> PartitionEpochs.open(session, replicationContext), session.getLoop())
         .thenCompose(
             epochs -> loadLeader(session, context, replicationContext, serviceFactories, epochs));
   }

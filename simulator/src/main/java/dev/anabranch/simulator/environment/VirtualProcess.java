@@ -1,7 +1,7 @@
 package dev.anabranch.simulator.environment;
 
+import dev.anabranch.cluster.runtime.CorrectedClock;
 import dev.anabranch.cluster.runtime.EventLoop;
-import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.KeyValueStore;
@@ -27,6 +27,7 @@ public final class VirtualProcess implements NodeRuntime {
   private static final int BACKGROUND_THREAD_COUNT = 3;
 
   private final VirtualMachine machine;
+  private final CorrectedClock clock;
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
@@ -43,6 +44,7 @@ public final class VirtualProcess implements NodeRuntime {
 
   VirtualProcess(VirtualMachine machine, Scheduler scheduler) {
     this.machine = machine;
+    this.clock = new CorrectedClock(machine.getClock());
     this.scheduler = scheduler;
     this.random = scheduler.splitRandom();
     this.controlLoop = createQueue("control", LOOP_DELAY);
@@ -100,8 +102,8 @@ public final class VirtualProcess implements NodeRuntime {
   }
 
   @Override
-  public NodeClock getClock() {
-    return machine.getClock();
+  public CorrectedClock getClock() {
+    return clock;
   }
 
   @Override

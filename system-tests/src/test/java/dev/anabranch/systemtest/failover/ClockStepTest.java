@@ -12,7 +12,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The wall clock of east is ahead for some time. */
 class ClockStepTest extends ThreeSiteFixture {
@@ -47,9 +46,6 @@ class ClockStepTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "New timers wait until the wall clock reaches the workflow's last timestamp",
-      withExceptions = AssertionError.class)
   void timerFiresOnTimeAfterAMoveFromASiteWhoseClockIsAhead() {
     shiftEast(OFFSET);
     startReplicated(new Step.Sleep(Duration.ofSeconds(1)));

@@ -9,6 +9,7 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,7 @@ class WrongClockRetentionTest {
   void clockThatIsAheadDeletesNothing(int siteCount, int nodeCount, int wrongCount) {
     Scenario scenario = startScenario(siteCount, nodeCount);
     ScenarioClient east = scenario.getSite("east").getClient();
-    closeWorkflow(east);
+    closeWorkflow(east, "shipment");
     scenario.runFor(Duration.ofSeconds(5));
 
     for (int firstIndex = 0; firstIndex < nodeCount; firstIndex += wrongCount) {
@@ -43,16 +44,71 @@ class WrongClockRetentionTest {
     assertThat(east.listRuns()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "3, 1, 1, false", "3, 3, 3, false", "2, 1, 1, false", "1, 3, 1, false",
+    "3, 1, 1, true", "3, 3, 3, true", "2, 3, 1, true", "1, 3, 1, true"
+  })
+  void clockThatIsBehindDeletesNothing(
+      int siteCount, int nodeCount, int wrongCount, boolean bootsWithError) {
+    Scenario scenario = startScenario(siteCount, nodeCount);
+    ScenarioClient east = scenario.getSite("east").getClient();
+    int runCount = 0;
+
+    for (int firstIndex = 0; firstIndex < nodeCount; firstIndex += wrongCount) {
+      List<SimulatedNode> nodes =
+          scenario.getSite("east").getNodes().subList(firstIndex, firstIndex + wrongCount);
+      nodes.forEach(node -> node.getMachine().getClock().shiftWallClock(CLOCK_ERROR.negated()));
+      if (bootsWithError) {
+        nodes.forEach(node -> node.getMachine().killProcess());
+        nodes.forEach(SimulatedNode::start);
+        east.awaitActive();
+      }
+      for (int index = 0; index < 8; index++) {
+        closeWorkflow(east, "shipment-" + runCount++);
+      }
+      nodes.forEach(node -> node.getMachine().getClock().synchronizeWallClock());
+      scenario.runFor(Duration.ofSeconds(30));
+    }
+
+    assertThat(east.listRuns()).hasSize(runCount);
+    scenario.runFor(Duration.ofMinutes(3));
+    assertThat(east.listRuns()).isEmpty();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Retention counts from the close time, which one clock has written",
-      withExceptions = AssertionError.class)
-  void clockThatIsBehindDeletesNothing() {
+  void retryOfADeletedStartIsRecognizedAfterAClockWasBehind() {
     Scenario scenario = startScenario(3, 1);
     ScenarioClient east = scenario.getSite("east").getClient();
     VirtualClock clock = scenario.getSite("east").getNodes().getFirst().getMachine().getClock();
     clock.shiftWallClock(CLOCK_ERROR.negated());
-    closeWorkflow(east);
+    var start =
+        scenario
+            .getRequests()
+            .createStart("shipment", scenario.getScripts().registerScript(List.of()));
+    east.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    east.terminateWorkflow("shipment");
+    scenario.runFor(Duration.ofMinutes(4));
+    assertThat(east.listRuns()).isEmpty();
+
+    clock.synchronizeWallClock();
+    scenario.runFor(Duration.ofMinutes(1));
+    east.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(east.listRuns()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A single node has no other clock that could correct its close times",
+      withExceptions = AssertionError.class)
+  void onlyClockThatIsBehindDeletesNothing() {
+    Scenario scenario = startScenario(1, 1);
+    ScenarioClient east = scenario.getSite("east").getClient();
+    VirtualClock clock = scenario.getNodes().getFirst().getMachine().getClock();
+    clock.shiftWallClock(CLOCK_ERROR.negated());
+    closeWorkflow(east, "shipment");
 
     clock.synchronizeWallClock();
     scenario.runFor(Duration.ofSeconds(30));
@@ -68,8 +124,8 @@ class WrongClockRetentionTest {
             .withSettings(SettingsUpdate.newBuilder().setRetention(Durations.fromMinutes(3))));
   }
 
-  private static void closeWorkflow(ScenarioClient client) {
-    client.startWorkflow("shipment");
-    client.terminateWorkflow("shipment");
+  private static void closeWorkflow(ScenarioClient client, String workflowId) {
+    client.startWorkflow(workflowId);
+    client.terminateWorkflow(workflowId);
   }
 }

@@ -5,29 +5,31 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.CorrectedClock;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time by which data expires: the lesser of this node's wall clock and that of a witness. A
- * witness's reading is extrapolated with the boot-time clock. Thread-safe.
+ * Reads the wall clocks of other nodes, the witnesses. Their median with this node's clock is the
+ * time of the {@link CorrectedClock}, and their latest bounds the time by which data expires.
+ * Thread-safe.
  *
- * <p>The nodes of one site often share a time source, so a node of another site is the best
- * witness. A node without any peer has only its own reading at the start of the process.
+ * <p>The nodes of one site often share a time source, so each other site has one witness. Nodes of
+ * the local site count only until one of those has answered, or if there is no other site.
  */
 public final class WitnessedClock {
   private static final PeerMethod<Empty, Int64Value> READ_CLOCK =
@@ -35,22 +37,27 @@ public final class WitnessedClock {
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final int LOCAL_WITNESS_COUNT = 2;
 
   /** After this time without any answer, the node counts as having no peer. */
   private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMinutes(10);
 
-  private final NodeClock clock;
+  private final CorrectedClock clock;
   private final EventLoop loop;
   private final Topology topology;
   private final Transport transport;
   private final long startBootMillis;
   private final long startOffsetMillis;
 
-  /** Selects each site's witness. Confined to {@code loop}. */
+  /** Selects each site's witnesses. It and the next three fields are confined to {@code loop}. */
   private final Map<String, Integer> failureCountsBySite = new HashMap<>();
 
-  private volatile @Nullable Reading reading;
+  private long nextPollBootMillis = Long.MIN_VALUE;
+  private long polledOffsetMillis;
+  private boolean hasRemoteAnswer;
+
+  private volatile @Nullable Long maxOffsetMillis;
 
   /** {@code offsetMillis} is the witness's wall clock less this node's boot-time clock. */
   private record Reading(long offsetMillis, boolean isRemote) {}
@@ -61,77 +68,143 @@ public final class WitnessedClock {
     this.loop = runtime.getControlLoop();
     this.topology = topology;
     this.transport = transport;
-    this.startBootMillis = getBootMillis();
-    this.startOffsetMillis = clock.getWallClockMillis() - startBootMillis;
+    this.startBootMillis = clock.getBootTimeMillis();
+    this.startOffsetMillis = getLocalOffsetMillis();
     transport.register(
-        READ_CLOCK, (_, _) -> completedFuture(Int64Value.of(clock.getWallClockMillis())));
-    loop.execute(() -> loop.schedule(RETRY_INTERVAL, this::pollWitnesses));
+        READ_CLOCK,
+        (_, _) -> completedFuture(Int64Value.of(clock.getUncorrectedWallClockMillis())));
+    loop.execute(this::pollIfDue);
   }
 
-  /** Returns 0 until a witness has answered. */
+  /**
+   * Returns the time by which data expires, or 0 until a witness has answered. A node without any
+   * peer has only its own reading at the start of the process as its witness.
+   */
   public long getTimeMillis() {
-    Reading latest = reading;
-    return latest == null
+    Long offsetMillis = maxOffsetMillis;
+    return offsetMillis == null
         ? 0
-        : Math.min(clock.getWallClockMillis(), getBootMillis() + latest.offsetMillis());
+        : Math.min(clock.getWallClockMillis(), clock.getBootTimeMillis() + offsetMillis);
   }
 
-  private void pollWitnesses() {
-    Reading latest = reading;
-    String localSite = topology.getLocalNode().site();
-    List<String> sites =
-        topology.getSites().stream()
-            .filter(site -> !site.equals(localSite) || latest == null || !latest.isRemote())
-            .filter(site -> !listPeers(site).isEmpty())
-            .toList();
+  /** Only a new poll tells a wrong step of the local clock from a suspension or a common step. */
+  private void pollIfDue() {
+    if (clock.getBootTimeMillis() < nextPollBootMillis
+        && Math.abs(getLocalOffsetMillis() - polledOffsetMillis)
+            <= CorrectedClock.TOLERANCE_MILLIS) {
+      loop.schedule(CHECK_INTERVAL, this::pollIfDue);
+      return;
+    }
+    polledOffsetMillis = getLocalOffsetMillis();
+    List<NodeId> witnesses = selectWitnesses();
     Futures.handleSuccess(
-        Futures.collectAll(sites.stream().map(this::readWitness).toList()),
+        Futures.collectAll(witnesses.stream().map(this::readWitness).toList()),
         answers ->
             loop.execute(
                 () -> {
-                  updateReading(answers.stream().flatMap(Optional::stream).toList(), sites);
-                  loop.schedule(
-                      reading == null ? RETRY_INTERVAL : POLL_INTERVAL, this::pollWitnesses);
+                  finishPoll(witnesses, answers.stream().flatMap(Optional::stream).toList());
+                  loop.schedule(CHECK_INTERVAL, this::pollIfDue);
                 }));
   }
 
-  private void updateReading(List<Reading> answers, List<String> polledSites) {
-    boolean hasRemoteAnswer = answers.stream().anyMatch(Reading::isRemote);
-    answers.stream()
-        .filter(answer -> answer.isRemote() == hasRemoteAnswer)
-        .mapToLong(Reading::offsetMillis)
-        .max()
-        .ifPresent(offsetMillis -> reading = new Reading(offsetMillis, hasRemoteAnswer));
-    if (reading == null
-        && (polledSites.isEmpty()
-            || getBootMillis() - startBootMillis > FIRST_ANSWER_TIMEOUT.toMillis())) {
-      reading = new Reading(startOffsetMillis, /* isRemote= */ false);
+  private List<NodeId> selectWitnesses() {
+    String localSite = topology.getLocalNode().site();
+    List<NodeId> witnesses = new ArrayList<>();
+    for (String site : topology.getSites()) {
+      if (!site.equals(localSite)) {
+        witnesses.addAll(selectPeers(site, 1));
+      }
     }
+    if (witnesses.isEmpty() || !hasRemoteAnswer) {
+      witnesses.addAll(selectPeers(localSite, LOCAL_WITNESS_COUNT));
+    }
+    return witnesses;
   }
 
-  private CompletableFuture<Optional<Reading>> readWitness(String site) {
-    List<NodeId> peers = listPeers(site);
+  private List<NodeId> selectPeers(String site, int maxCount) {
     NodeId localNode = topology.getLocalNode();
-    int index = localNode.name().hashCode() + failureCountsBySite.getOrDefault(site, 0);
-    NodeId witness = peers.get(Math.floorMod(index, peers.size()));
-    boolean isRemote = !site.equals(localNode.site());
+    List<NodeId> peers = new ArrayList<>(topology.getNodes(site));
+    peers.remove(localNode);
+    Collections.rotate(
+        peers, localNode.name().hashCode() + failureCountsBySite.getOrDefault(site, 0));
+    return peers.subList(0, Math.min(maxCount, peers.size()));
+  }
+
+  private void finishPoll(List<NodeId> witnesses, List<Reading> answers) {
+    List<Long> remoteOffsets = listOffsets(answers, /* isRemote= */ true);
+    List<Long> localOffsets = listOffsets(answers, /* isRemote= */ false);
+    List<Long> offsets = remoteOffsets.isEmpty() ? localOffsets : remoteOffsets;
+    if (!offsets.isEmpty()) {
+      boolean isFirstAnswer = maxOffsetMillis == null;
+      correctClock(
+          offsets,
+          isFirstAnswer && !localOffsets.isEmpty() && !remoteOffsets.isEmpty()
+              ? localOffsets.getFirst()
+              : clock.getWallClockMillis() - clock.getBootTimeMillis());
+      maxOffsetMillis = Collections.max(offsets);
+    } else if (witnesses.isEmpty()) {
+      clock.clearOffsetRange();
+    }
+    long nowMillis = clock.getBootTimeMillis();
+    boolean hasWaited = nowMillis - startBootMillis > FIRST_ANSWER_TIMEOUT.toMillis();
+    if (maxOffsetMillis == null && (witnesses.isEmpty() || hasWaited)) {
+      maxOffsetMillis = startOffsetMillis;
+    }
+    boolean isOnlySite = witnesses.stream().noneMatch(this::isRemote);
+    hasRemoteAnswer |= !remoteOffsets.isEmpty();
+    if (hasRemoteAnswer || (isOnlySite && answers.size() == witnesses.size())) {
+      clock.finishComparison();
+    }
+    boolean isUrgent = !clock.isCompared() || (!hasRemoteAnswer && !isOnlySite && !hasWaited);
+    nextPollBootMillis = isUrgent ? nowMillis : nowMillis + POLL_INTERVAL.toMillis();
+  }
+
+  /**
+   * An even number of clocks has no median. {@code tieOffsetMillis} then counts as another one. It
+   * is the time until now, so that the clock which has stepped is in the minority.
+   */
+  private void correctClock(List<Long> witnessOffsets, long tieOffsetMillis) {
+    List<Long> offsets = new ArrayList<>(witnessOffsets);
+    if (offsets.size() % 2 == 1) {
+      offsets.add(tieOffsetMillis);
+    }
+    Collections.sort(offsets);
+    clock.setOffsetRange(offsets.get(offsets.size() / 2 - 1), offsets.get(offsets.size() / 2));
+  }
+
+  private static List<Long> listOffsets(List<Reading> answers, boolean isRemote) {
+    return answers.stream()
+        .filter(answer -> answer.isRemote() == isRemote)
+        .map(Reading::offsetMillis)
+        .toList();
+  }
+
+  private CompletableFuture<Optional<Reading>> readWitness(NodeId witness) {
+    long sendMillis = clock.getBootTimeMillis();
     return transport
         .call(witness, READ_CLOCK, Empty.getDefaultInstance(), CALL_TIMEOUT)
-        .thenApply(time -> Optional.of(new Reading(time.getValue() - getBootMillis(), isRemote)))
+        .thenApply(time -> createReading(witness, time.getValue(), sendMillis))
         .exceptionally(
             _ -> {
-              loop.execute(() -> failureCountsBySite.merge(site, 1, Integer::sum));
+              loop.execute(() -> failureCountsBySite.merge(witness.site(), 1, Integer::sum));
               return Optional.empty();
             });
   }
 
-  private List<NodeId> listPeers(String site) {
-    return topology.getNodes(site).stream()
-        .filter(node -> !node.equals(topology.getLocalNode()))
-        .toList();
+  /** An answer can overtake its timeout after a pause of this process. Its age is then unknown. */
+  private Optional<Reading> createReading(NodeId witness, long timeMillis, long sendMillis) {
+    long roundTripMillis = clock.getBootTimeMillis() - sendMillis;
+    return roundTripMillis > CALL_TIMEOUT.toMillis()
+        ? Optional.empty()
+        : Optional.of(
+            new Reading(timeMillis - sendMillis - roundTripMillis / 2, isRemote(witness)));
   }
 
-  private long getBootMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(clock.getBootTimeNanos());
+  private boolean isRemote(NodeId node) {
+    return !node.site().equals(topology.getLocalNode().site());
+  }
+
+  private long getLocalOffsetMillis() {
+    return clock.getUncorrectedWallClockMillis() - clock.getBootTimeMillis();
   }
 }
