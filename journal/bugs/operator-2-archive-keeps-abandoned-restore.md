@@ -17,5 +17,4 @@ Once a row is marked, the follower skips no batch by its close times, because th
 
 **Why the simulator and `check` missed it.** Neither combines restores with an archive. The random runs still do not.
 
-**Still open.** If the batch of the newest copy is lost after retention, a read returns the earlier copy, which can be the abandoned version (`lossOfTheNewestCopyDoesNotExposeAnotherVersion`).
-Failing the read would make one lost batch without an index entry hide every earlier run. The next step is to fail it when the index has the run's key in the lost batch, and to record in the store that the earlier copy is replaced.
+The loss of the newest copy has [its own entry](lost-batch-exposes-another-version.md).

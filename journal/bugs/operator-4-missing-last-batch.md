@@ -10,7 +10,7 @@
 that never saw the batch knows of it. Every append checks its predecessor, so `archive remove` cannot take the lost number. Retention waits while the last round has failed, and [reads each run back](operator-3-archive-identified-by-url.md).
 
 **Options.** The extent as a record of the replication log would reach every site in order with the deletions, but needs a record without a workflow. An object with the extent can be lost together with the batch.
-What remains: a standby that has had no round since the upload, and cannot reach the active site, answers `NOT_FOUND` for a run that is both deleted and lost.
+A standby that has had no round since the upload, and cannot reach the active site, [needs the index](lost-batch-exposes-another-version.md).
 
 **Tests.** `ArchiveLossTest.runOfAMissingLastBatchStaysStored` and `missingLastBatchIsDataLossAtEverySite`.
 

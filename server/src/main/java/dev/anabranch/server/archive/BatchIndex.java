@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  *
  * <p>Each complete {@link IndexBlock} has shards, which derive from its batches. Any node can
- * therefore write them, and a reader replaces a missing or damaged one by the blocks below it.
+ * therefore write them, and a reader replaces a missing or damaged one by the blocks below it. A
+ * new batch also gets a shard of its own, which is needed only if the batch is lost.
  */
 public final class BatchIndex {
   private final ObjectStore store;
@@ -40,10 +41,37 @@ public final class BatchIndex {
     return Hashing.farmHashFingerprint64().hashString(runId + "/" + workflowId, UTF_8).asLong();
   }
 
+  /** Like {@link BatchLog#countBatches}, and includes the lost last batches that have a shard. */
+  public long countBatches(long knownCount) {
+    long batchCount = log.countBatches(knownCount);
+    while (hasShard(new IndexBlock(0, batchCount), 0)) {
+      batchCount = log.countBatches(batchCount + 1);
+    }
+    return batchCount;
+  }
+
+  /** Returns whether a stored shard has the key {@code hash} for the batch {@code number}. */
+  public boolean hasStoredKey(long number, long hash) {
+    for (int level = 0; level <= IndexBlock.MAX_LEVEL; level++) {
+      IndexBlock block = IndexBlock.getEnclosingBlock(level, number);
+      IndexShard shard = findStoredShard(block, block.selectShard(hash));
+      if (shard != null && listBatches(shard, hash).contains(number)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the numbers of the batches of {@code block} that can have the key {@code hash}. */
   public List<Long> findBatches(IndexBlock block, long hash) {
     IndexShard shard = readShard(block, block.selectShard(hash));
     List<Long> numbers = new ArrayList<>(shard.getDamagedBatchNumbersList());
+    numbers.addAll(listBatches(shard, hash));
+    return numbers;
+  }
+
+  private static List<Long> listBatches(IndexShard shard, long hash) {
+    List<Long> numbers = new ArrayList<>();
     for (int index = 0; index < shard.getHashesCount(); index++) {
       if (shard.getHashes(index) == hash) {
         numbers.add(shard.getBatchNumbers(index));
@@ -75,6 +103,9 @@ public final class BatchIndex {
    * Writes the missing shards of the blocks that end after {@code number} and by {@code endNumber}.
    */
   public void writeShards(long number, long endNumber) {
+    for (long next = Math.max(number, endNumber - IndexBlock.FAN_OUT); next < endNumber; next++) {
+      writeBatchShard(new IndexBlock(0, next));
+    }
     IndexBlock.listBlocks(endNumber).stream()
         .filter(block -> block.getEndNumber() > number)
         .forEach(this::writeBlock);
@@ -85,6 +116,21 @@ public final class BatchIndex {
         || (shard.getMinCloseMillis() <= shard.getMaxCloseMillis()
             && closeMillis.isConnected(
                 Range.closed(shard.getMinCloseMillis(), shard.getMaxCloseMillis())));
+  }
+
+  private void writeBatchShard(IndexBlock block) {
+    if (!hasShard(block, 0)) {
+      IndexShard shard = indexBatch(block.firstNumber());
+      if (shard.getDamagedBatchNumbersCount() == 0) {
+        storeShard(block, 0, shard);
+      }
+    }
+  }
+
+  private void storeShard(IndexBlock block, int shard, IndexShard content) {
+    ByteString bytes = content.toByteString();
+    ByteString checksum = ByteString.copyFrom(Ints.toByteArray(BatchFormat.computeChecksum(bytes)));
+    store.createObject(getKey(block, shard), checksum.concat(bytes));
   }
 
   /** Shards are written in order, so the last one shows that all are. */
@@ -99,10 +145,7 @@ public final class BatchIndex {
       if (!hasShard(block, firstShard + groupSize - 1)) {
         IndexShard group = mergeChildren(block, firstShard);
         for (int shard = firstShard; shard < firstShard + groupSize; shard++) {
-          ByteString bytes = selectEntries(group, block, shard).toByteString();
-          ByteString checksum =
-              ByteString.copyFrom(Ints.toByteArray(BatchFormat.computeChecksum(bytes)));
-          store.createObject(getKey(block, shard), checksum.concat(bytes));
+          storeShard(block, shard, selectEntries(group, block, shard));
         }
       }
     }
@@ -149,7 +192,8 @@ public final class BatchIndex {
       if (!BatchLog.isDamage(failure)) {
         throw failure;
       }
-      return shard.addDamagedBatchNumbers(number).build();
+      IndexShard stored = findStoredShard(new IndexBlock(0, number), 0);
+      return stored != null ? stored : shard.addDamagedBatchNumbers(number).build();
     }
     Set<Long> hashes = new LinkedHashSet<>();
     for (Manifest.Run run : manifest.runs()) {

@@ -31,6 +31,12 @@ public record IndexBlock(int level, long firstNumber) {
     return new IndexBlock(level, firstNumber);
   }
 
+  /** Returns the block of {@code level} that has the batch {@code number}. */
+  static IndexBlock getEnclosingBlock(int level, long number) {
+    int bitCount = BITS_PER_LEVEL * level;
+    return new IndexBlock(level, number >> bitCount << bitCount);
+  }
+
   long getEndNumber() {
     return firstNumber + (1L << (BITS_PER_LEVEL * level));
   }

@@ -56,7 +56,7 @@ public final class PartitionArchive {
   public CompletableFuture<Candidates> findCandidates(
       String workflowId, String runId, long knownCount) {
     long hash = BatchIndex.hashKey(workflowId, runId);
-    return runTask((log, _) -> log.countBatches(knownCount))
+    return runTask((_, index) -> index.countBatches(knownCount))
         .thenCompose(
             batchCount ->
                 searchBlocks(IndexBlock.listBlocks(batchCount), hash)

@@ -16,7 +16,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that loses or replaces objects after their upload. */
 class ArchiveLossTest extends ArchiveFixture {
@@ -125,6 +124,35 @@ class ArchiveLossTest extends ArchiveFixture {
   }
 
   @Test
+  void missingLastBatchIsDataLossAtAStandbyThatHasNeverSeenIt() {
+    setArchive(URL);
+    scenario.runFor(ROUNDS);
+    west.killNodes();
+    String runId = closeRun(east, WORKFLOW_ID);
+    scenario.runFor(RETENTION.plus(ROUNDS));
+    String url = getBatchUrl(0);
+    objectStore.getObjects().remove(url);
+    objectStore.setReachable(false);
+    healAndReplicate();
+    east.killNodes();
+    central.killNodes();
+    objectStore.setReachable(true);
+
+    assertDataLoss(west, runId, url);
+  }
+
+  @Test
+  void lossOfALaterBatchLeavesTheOtherRunsReadable() {
+    String runId = archiveRun(Duration.ZERO);
+    closeRun(east, "other");
+    awaitExpiry();
+
+    assertThat(objectStore.getObjects().remove(getBatchUrl(1))).isNotNull();
+
+    assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+  }
+
+  @Test
   void storedVersionOfARunReplacesALaterOneOfAnotherRestore() {
     verifyReplacementOfAnotherVersion();
   }
@@ -145,9 +173,6 @@ class ArchiveLossTest extends ArchiveFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A read falls back to an earlier version if the newest copy's batch is lost",
-      withExceptions = AssertionError.class)
   void lossOfTheNewestCopyDoesNotExposeAnotherVersion() {
     verifyReplacementOfAnotherVersion();
     String runId = readFeed().listRunIds().getLast();

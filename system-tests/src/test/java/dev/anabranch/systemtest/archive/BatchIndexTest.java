@@ -48,8 +48,9 @@ class BatchIndexTest {
     for (long run = 0; run < BATCH_COUNT * RUNS_PER_BATCH; run += 5) {
       long earlierCount = store.getCallCount();
       assertThat(synthetic.findBatches(run)).containsExactly(run / RUNS_PER_BATCH);
-      // The marker, two listings, the absent next batch, four shards and three manifests.
-      assertThat(store.getCallCount() - earlierCount).isEqualTo(11);
+      // The marker, two listings, the absent next batch and its shard, four shards, three
+      // manifests.
+      assertThat(store.getCallCount() - earlierCount).isEqualTo(12);
     }
     assertThat(synthetic.findBatches(-1)).isEmpty();
     assertThat(skipBatches(Range.closed(5000L, 5001L))).isEqualTo(2500 / 16 * 16);

@@ -156,7 +156,7 @@ final class ArchiveLister {
               knownCount ->
                   archive.runTask(
                       (log, index) ->
-                          scanBatches(log, index, start, log.countBatches(knownCount))));
+                          scanBatches(log, index, start, index.countBatches(knownCount))));
     }
 
     private PartitionPage scanBatches(

@@ -18,6 +18,7 @@ import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.ArchivedRun;
 import dev.anabranch.server.archive.Archives;
+import dev.anabranch.server.archive.BatchIndex;
 import dev.anabranch.server.archive.BatchLog;
 import dev.anabranch.server.archive.Manifest;
 import dev.anabranch.server.archive.PartitionArchive;
@@ -127,8 +128,8 @@ final class ArchiveReader {
                 .thenCompose(
                     candidates ->
                         archive.runTask(
-                            (log, _) ->
-                                findRun(log, candidates.batchNumbers(), workflowId, runId)));
+                            (log, index) ->
+                                findRun(log, index, candidates.batchNumbers(), workflowId, runId)));
     return limitTime(
         context,
         runWithMemory(context, BYTES_PER_SEARCH, search)
@@ -213,9 +214,13 @@ final class ArchiveReader {
     return context.runWithReservation(budget.reserveBytes(byteCount), operation);
   }
 
-  /** A damaged batch can have any run, so it is an error unless another batch has this one. */
+  /**
+   * An earlier copy can be another version, so it does not replace one in a damaged batch. A
+   * damaged batch without a shard can have any run, and is an error unless another batch has this
+   * one.
+   */
   private static Optional<Location> findRun(
-      BatchLog log, List<Long> batchNumbers, String workflowId, String runId) {
+      BatchLog log, BatchIndex index, List<Long> batchNumbers, String workflowId, String runId) {
     ApiException damage = null;
     for (long number : batchNumbers.reversed()) {
       try {
@@ -226,7 +231,8 @@ final class ArchiveReader {
           }
         }
       } catch (ApiException failure) {
-        if (!BatchLog.isDamage(failure)) {
+        if (!BatchLog.isDamage(failure)
+            || index.hasStoredKey(number, BatchIndex.hashKey(workflowId, runId))) {
           throw failure;
         }
         damage = failure;
