@@ -13,7 +13,7 @@
   | Witnesses in the same site only | They often share a time source |
   | A second clock, preferably at another site | Chosen |
 
-- **Remainder.** A run that starts and closes on a clock that is behind has an old close time, and expires early by that error (`WrongClockRetentionTest.clockThatIsBehindDeletesNothing`, expected to fail).
+- **Remainder.** A run that starts and closes on a clock that is behind has an old close time, and expired early by that error, until [the median clock](clocks-3-timers-wait-for-a-future-timestamp.md).
   A single node that starts with a wrong clock believes it.
 - **Test.** `WrongClockRetentionTest`. Two existing cases advanced one site's clock to make data expire there, which was this bug.
   `RetentionCasesTest` now advances all clocks. `TombstoneCasesTest` gives that site a shorter tombstone retention, and asserts that only it has reclaimed.
