@@ -24,6 +24,7 @@ import dev.anabranch.server.partition.history.EncodedEvents;
 import dev.anabranch.server.partition.history.HistoryPage;
 import dev.anabranch.server.partition.history.HistoryScan;
 import dev.anabranch.server.partition.history.HistoryTokens;
+import dev.anabranch.server.partition.history.ScannedEvents;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
@@ -34,6 +35,7 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequ
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -295,25 +297,58 @@ public final class HistoryReader {
     if (recent != null && recent.count() <= pageSize) {
       return completedFuture(createLastPage(recent, token.getTransientEventsList()));
     }
+    long firstEventId = token.getNextEventId();
+    return readEvents(snapshot, run, token, lastEventId, pageSize, followsRun)
+        .thenApply(
+            page -> {
+              long nextEventId = firstEventId + page.events().count();
+              TransitionId pinnedId = isTaskHistory ? token.getPinnedId() : page.positionId();
+              return nextEventId > lastEventId && !followsRun
+                  ? createLastPage(page.events(), token.getTransientEventsList())
+                  : createPage(page, token, pinnedId, nextEventId);
+            });
+  }
+
+  /** Reads the next page of {@code token} from the disk cache, or else from the store. */
+  private CompletableFuture<ScannedEvents> readEvents(
+      WorkflowSnapshot snapshot,
+      RunState run,
+      HistoryPageToken token,
+      long lastEventId,
+      int pageSize,
+      boolean followsRun) {
+    long firstEventId = token.getNextEventId();
     TransitionId startId =
         token.hasPositionId() ? token.getPositionId() : run.getFirstTransitionId();
-    HistoryScan scan =
-        new HistoryScan(
-            run, startId, token.getNextEventId(), lastEventId, pageSize, MAX_PAGE_BYTES);
+    var scan = new HistoryScan(run, startId, firstEventId, lastEventId, pageSize, MAX_PAGE_BYTES);
+    // A client can send any position, and one before the run would yield another run's events.
+    boolean isCacheable =
+        !followsRun
+            && run.getRunId().equals(snapshot.state().getRun().getRunId())
+            && firstEventId == HistoryPage.getFirstEventId(firstEventId)
+            && !TransitionIds.isAfter(run.getFirstTransitionId(), startId);
     WorkflowSnapshot snapshotIds = snapshot.removePayloads();
-    return runScan(snapshot, scan, token.getNextEventId() > UNPACED_EVENT_COUNT && !followsRun)
-        .thenApply(
-            _ -> {
-              if (!scan.hasMore() && !followsRun) {
-                EncodedEvents events = scan.copyEvents();
-                if (isCurrentRun && token.getNextEventId() == 1 && !token.hasPositionId()) {
-                  store.getCache().recordHistoryRead(snapshotIds, events);
-                }
-                return createLastPage(events, token.getTransientEventsList());
-              }
-              return createPage(
-                  scan, token, isTaskHistory ? token.getPinnedId() : scan.getPositionId());
-            });
+    Supplier<CompletableFuture<ScannedEvents>> storeRead =
+        () ->
+            runScan(snapshotIds, scan, firstEventId > UNPACED_EVENT_COUNT && !followsRun)
+                .thenApply(
+                    page -> {
+                      if (isCacheable) {
+                        store.getCache().recordHistoryRead(snapshotIds, firstEventId, page);
+                      }
+                      return page;
+                    });
+    Supplier<Optional<ScannedEvents>> copy =
+        isCacheable && scan.getMaxEventCount() == HistoryPage.MAX_PAGE_SIZE
+            ? store.getCache().findHistoryPage(snapshotIds, firstEventId)
+            : null;
+    CompletableFuture<ScannedEvents> read =
+        copy == null
+            ? storeRead.get()
+            : readRows(snapshot.key(), _ -> copy.get())
+                .thenCompose(
+                    page -> page.map(CompletableFuture::completedFuture).orElseGet(storeRead));
+    return store.getCache().chargeState(snapshot, read);
   }
 
   private CompletableFuture<HistoryPage> readReverse(
@@ -335,15 +370,19 @@ public final class HistoryReader {
     HistoryScan scan =
         new HistoryScan(
             run, position.getPositionId(), position.getNextEventId(), 0, pageSize, MAX_PAGE_BYTES);
-    return runScan(snapshot, scan, token.hasPositionId())
+    return store
+        .getCache()
+        .chargeState(snapshot, runScan(snapshot, scan, token.hasPositionId()))
         .thenApply(
-            _ ->
-                scan.hasMore()
-                    ? createPage(scan, position, position.getPinnedId())
-                    : createLastPage(scan.copyEvents(), List.of()));
+            page -> {
+              long nextEventId = position.getNextEventId() - page.events().count();
+              return nextEventId > 0
+                  ? createPage(page, position, position.getPinnedId(), nextEventId)
+                  : createLastPage(page.events(), List.of());
+            });
   }
 
-  private CompletableFuture<HistoryScan> runScan(
+  private CompletableFuture<ScannedEvents> runScan(
       WorkflowSnapshot snapshot, HistoryScan scan, boolean isPaced) {
     CompletableFuture<Void> permit =
         isPaced
@@ -354,9 +393,8 @@ public final class HistoryReader {
             : completedFuture(null);
     WorkflowKey key = snapshot.key();
     Branch branch = snapshot.getBranch();
-    CompletableFuture<HistoryScan> read =
-        permit.thenCompose(_ -> readRows(key, rows -> scan.readEvents(rows, branch)));
-    return store.getCache().chargeState(snapshot, read);
+    return permit.thenCompose(
+        _ -> readRows(key, rows -> scan.readEvents(rows, branch).copyEvents()));
   }
 
   private <T> CompletableFuture<T> readRows(WorkflowKey key, Function<WorkflowRows, T> query) {
@@ -364,14 +402,14 @@ public final class HistoryReader {
   }
 
   private static HistoryPage createPage(
-      HistoryScan scan, HistoryPageToken token, TransitionId pinnedId) {
+      ScannedEvents page, HistoryPageToken token, TransitionId pinnedId, long nextEventId) {
     HistoryPageToken nextToken =
         token.toBuilder()
             .setPinnedId(pinnedId)
-            .setPositionId(scan.getPositionId())
-            .setNextEventId(scan.getNextEventId())
+            .setPositionId(page.positionId())
+            .setNextEventId(nextEventId)
             .build();
-    return new HistoryPage(scan.copyEvents().bytes(), nextToken.toByteString());
+    return new HistoryPage(page.events().bytes(), nextToken.toByteString());
   }
 
   private static HistoryPage createLastPage(EncodedEvents events, List<HistoryEvent> suffix) {

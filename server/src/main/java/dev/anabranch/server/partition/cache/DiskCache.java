@@ -26,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The second tier of a {@link WorkflowCache}. It holds the head and the history of an evicted
- * workflow next to each other in a file, so that a wake-up and its replay cost one disk read.
- * Confined to the session's loop. See journal/extents.md.
+ * The second tier of a {@link WorkflowCache}. It holds the head and the last history page of an
+ * evicted workflow next to each other in a file, so that a wake-up and its replay cost one disk
+ * read. Confined to the session's loop. See journal/extents.md.
  *
  * <p>A copy is never stale. Every write of the session goes through an entry in memory, a workflow
  * comes here only with its writes committed, and it leaves before it is in memory again. The index
@@ -47,6 +47,8 @@ final class DiskCache {
   private final LeaderSession session;
   private final PartitionContext context;
   private final SlotFile file;
+  private final SlotFile pageFile;
+  private final HistoryPageCache pages;
 
   /** The slots of the workflows that were read from the file and are still in memory. */
   private final Map<WorkflowKey, RetainedSlot> retainedSlots = new HashMap<>();
@@ -59,13 +61,18 @@ final class DiskCache {
   private long pendingBytes;
   private boolean isWriting;
 
-  /** {@code slot} starts with {@code eventBytes} of the run {@code runId}, as of {@code tipId}. */
-  private record RetainedSlot(Slot slot, String runId, TransitionId tipId, int eventBytes) {
+  /**
+   * {@code slot} starts with {@code eventBytes} of the run {@code runId} from {@code firstEventId},
+   * as of {@code tipId}.
+   */
+  private record RetainedSlot(
+      Slot slot, String runId, TransitionId tipId, long firstEventId, int eventBytes) {
     /** A branch switch keeps the run ID, but replaces events. */
     int getUnchangedBytes(Slot nextSlot, WorkflowEntry entry) {
       boolean isAppend =
           slot.firstPage() == nextSlot.firstPage()
               && runId.equals(entry.getState().getRun().getRunId())
+              && firstEventId == getFirstEventId(entry)
               && entry.getTree().getWinningBranch().contains(tipId);
       return isAppend ? eventBytes : 0;
     }
@@ -79,7 +86,7 @@ final class DiskCache {
 
   private record Read(WorkflowEntry entry, int eventBytes) {
     static Read parseWorkflow(EncodedWorkflow workflow) {
-      return new Read(workflow.createEntry(), workflow.earlierEvents().size());
+      return new Read(workflow.createEntry(), workflow.earlierEvents().bytes().size());
     }
   }
 
@@ -87,10 +94,17 @@ final class DiskCache {
     this.session = session;
     this.context = context;
     this.file = context.getDiskCacheDirectory().createFile();
+    this.pageFile = context.getDiskCacheDirectory().createFile();
+    this.pages = new HistoryPageCache(session, context, pageFile);
+  }
+
+  HistoryPageCache getPages() {
+    return pages;
   }
 
   /** Takes a workflow that has just left the memory. */
   void addEntry(WorkflowEntry entry) {
+    pages.removeObsoletePages(entry.getKey(), entry.getState().getRun());
     RetainedSlot retained = retainedSlots.remove(entry.getKey());
     Slot previous = retained == null ? null : retained.slot;
     EncodedWorkflow workflow = hasMemory() ? entry.tryEncodeWorkflow() : null;
@@ -130,9 +144,10 @@ final class DiskCache {
     freeSlot(removeSlot(key));
   }
 
-  /** Returns whether so many workflows have closed that the file is better deleted. */
+  /** Returns whether so many workflows have closed that the files are better deleted. */
   boolean isMostlyUnused() {
-    return file.getFileBytes() > MAX_SPARSE_FILE_BYTES + 8 * file.getUsedBytes();
+    return file.getFileBytes() + pageFile.getFileBytes()
+        > MAX_SPARSE_FILE_BYTES + 8 * (file.getUsedBytes() + pageFile.getUsedBytes());
   }
 
   /** Every later load is a miss, because the loop of a closed session would drop its completion. */
@@ -141,15 +156,16 @@ final class DiskCache {
     retainedSlots.clear();
     pendingWrites.clear();
     nextBatch.clear();
-    getExecutor()
-        .execute(
-            () -> {
-              try {
-                file.deleteFile();
-              } catch (IOException exception) {
-                logFailure("delete", exception);
-              }
-            });
+    pages.close();
+    getExecutor().execute(() -> List.of(file, pageFile).forEach(this::deleteFile));
+  }
+
+  private void deleteFile(SlotFile closedFile) {
+    try {
+      closedFile.deleteFile();
+    } catch (IOException exception) {
+      logFailure("delete", exception);
+    }
   }
 
   /** The index can take as much heap as the entries in memory, and the writes a quarter of that. */
@@ -189,9 +205,18 @@ final class DiskCache {
     String runId = entry.getState().getRun().getRunId();
     retainedSlots.put(
         entry.getKey(),
-        new RetainedSlot(slot, runId, entry.getState().getTipId(), read.get().eventBytes()));
+        new RetainedSlot(
+            slot,
+            runId,
+            entry.getState().getTipId(),
+            getFirstEventId(entry),
+            read.get().eventBytes()));
     context.getMetrics().diskCacheHits().increment();
     return Optional.of(entry);
+  }
+
+  private static long getFirstEventId(WorkflowEntry entry) {
+    return entry.getState().getRun().getNextEventId() - entry.getRecentEvents().getEventCount();
   }
 
   /** Writes run in order, so a slot can be reused while an earlier write to it is pending. */

@@ -9,7 +9,8 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
-import dev.anabranch.server.partition.history.EncodedEvents;
+import dev.anabranch.server.partition.history.HistoryPage;
+import dev.anabranch.server.partition.history.ScannedEvents;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,11 +207,23 @@ public final class WorkflowCache {
     return useEntry(key, chargeEntry).exceptionally(_ -> false);
   }
 
-  /** See {@link WorkflowEntry#recordHistoryRead}. */
-  public void recordHistoryRead(WorkflowSnapshot snapshot, EncodedEvents firstEvents) {
+  /** See {@link HistoryPageCache#findPage}. */
+  public @Nullable Supplier<Optional<ScannedEvents>> findHistoryPage(
+      WorkflowSnapshot snapshot, long firstEventId) {
+    return diskCache.getPages().findPage(snapshot, firstEventId);
+  }
+
+  /**
+   * Keeps {@code page} for the next replay. It was read from the store, and starts at {@code
+   * firstEventId} of the current run of {@code snapshot}.
+   */
+  public void recordHistoryRead(WorkflowSnapshot snapshot, long firstEventId, ScannedEvents page) {
     WorkflowEntry entry = entries.get(snapshot.key());
-    if (entry != null) {
-      entry.recordHistoryRead(snapshot, firstEvents);
+    if (entry != null && entry.continuesRun(snapshot)) {
+      if (page.events().count() == HistoryPage.MAX_PAGE_SIZE) {
+        diskCache.getPages().addPage(snapshot, firstEventId, page);
+      }
+      entry.addEarlierEvents(firstEventId, page.events());
       updateSize(entry);
     }
   }

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.server.partition.history.EncodedEvents;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import java.nio.ByteBuffer;
@@ -12,12 +13,13 @@ import java.util.Optional;
 
 /**
  * A sealed workflow in a {@code DiskCache}. The encoding starts with the events, so that a step
- * changes only its end: the events, the head row, the head's key, and the lengths of those two.
+ * changes only its end: the events, the head row, the head's key, the lengths of those two, and the
+ * number of events.
  *
- * @param earlierEvents all events of the current run that {@code headRow} lacks
+ * @param earlierEvents all events of the current run's last page that {@code headRow} lacks
  */
-public record EncodedWorkflow(WorkflowKey key, ByteString earlierEvents, ByteString headRow) {
-  private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+public record EncodedWorkflow(WorkflowKey key, EncodedEvents earlierEvents, ByteString headRow) {
+  private static final int TRAILER_BYTES = 3 * Integer.BYTES;
 
   /** Returns nothing if {@code value} is another workflow whose key has the same hash. */
   public static Optional<EncodedWorkflow> decode(WorkflowKey key, ByteString value) {
@@ -28,9 +30,8 @@ public record EncodedWorkflow(WorkflowKey key, ByteString earlierEvents, ByteStr
     if (!value.substring(headEnd, keyEnd).equals(encodeKey(key))) {
       return Optional.empty();
     }
-    return Optional.of(
-        new EncodedWorkflow(
-            key, value.substring(0, eventsEnd), value.substring(eventsEnd, headEnd)));
+    var events = new EncodedEvents(value.substring(0, eventsEnd), trailer.getInt());
+    return Optional.of(new EncodedWorkflow(key, events, value.substring(eventsEnd, headEnd)));
   }
 
   public static long computeKeyHash(WorkflowKey key) {
@@ -42,8 +43,8 @@ public record EncodedWorkflow(WorkflowKey key, ByteString earlierEvents, ByteStr
     ByteBuffer suffix = ByteBuffer.allocate(headRow.size() + encodedKey.size() + TRAILER_BYTES);
     headRow.copyTo(suffix);
     encodedKey.copyTo(suffix);
-    suffix.putInt(encodedKey.size()).putInt(headRow.size());
-    return earlierEvents.concat(UnsafeByteOperations.unsafeWrap(suffix.array()));
+    suffix.putInt(encodedKey.size()).putInt(headRow.size()).putInt(earlierEvents.count());
+    return earlierEvents.bytes().concat(UnsafeByteOperations.unsafeWrap(suffix.array()));
   }
 
   public WorkflowEntry createEntry() {

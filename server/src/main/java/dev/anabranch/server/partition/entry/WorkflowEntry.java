@@ -97,24 +97,25 @@ public final class WorkflowEntry {
     headRow = null;
   }
 
-  /** Keeps the first events of the current run of {@code snapshot} for the next replay. */
-  public void recordHistoryRead(WorkflowSnapshot snapshot, EncodedEvents firstEvents) {
-    if (Runs.isOpen(state.getRun())
+  /** Returns whether the events of the current run of {@code snapshot} can be replayed again. */
+  public boolean continuesRun(WorkflowSnapshot snapshot) {
+    return Runs.isOpen(state.getRun())
         && !isRebuilding()
         && state.getRun().getRunId().equals(snapshot.state().getRun().getRunId())
-        && tree.getWinningBranch().contains(snapshot.state().getTipId())) {
-      recentEvents = recentEvents.addFirstEvents(firstEvents, state.getRun());
-    }
+        && tree.getWinningBranch().contains(snapshot.state().getTipId());
   }
 
-  /** {@code events} are all those of the current run that the head row lacks. */
-  void setEarlierEvents(ByteString events) {
-    EncodedEvents unseen = recentEvents.unseen();
-    int eventCount = Math.toIntExact(state.getRun().getNextEventId() - 1 - unseen.count());
-    recentEvents = new RecentEvents(new EncodedEvents(events, eventCount), unseen);
+  /** Keeps {@code events} of the current run for the next replay, if they reach its last page. */
+  public void addEarlierEvents(long firstEventId, EncodedEvents events) {
+    recentEvents = recentEvents.addEarlierEvents(firstEventId, events, state.getRun());
   }
 
-  /** Returns null unless the head row is all that a load reads, and the history is in memory. */
+  /** {@code events} directly precede those of the head row, and complete the last page. */
+  void setEarlierEvents(EncodedEvents events) {
+    recentEvents = new RecentEvents(events, recentEvents.unseen());
+  }
+
+  /** Returns null unless the head row is all that a load reads, and the last page is in memory. */
   public @Nullable EncodedWorkflow tryEncodeWorkflow() {
     EncodedEvents earlier = recentEvents.earlier();
     if (earlier == null
@@ -125,11 +126,11 @@ public final class WorkflowEntry {
         || estimateHeapBytes() - recentEvents.getByteCount() > LARGE_ENTRY_BYTES) {
       return null;
     }
-    EncodedEvents events =
-        storesUnseenEvents() ? earlier : earlier.appendEvents(recentEvents.unseen());
+    EncodedEvents unseen = recentEvents.unseen();
+    EncodedEvents events = storesUnseenEvents() ? earlier : earlier.appendEvents(unseen);
     return new EncodedWorkflow(
         key,
-        events.bytes(),
+        events,
         headRow != null ? UnsafeByteOperations.unsafeWrap(headRow) : buildHeadRow().toByteString());
   }
 

@@ -14,6 +14,11 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 public record HistoryPage(ByteString encodedHistory, ByteString nextPageToken) {
   public static final int MAX_PAGE_SIZE = 1024;
 
+  /** Returns the first event of the page with {@code eventId}, if all earlier pages are full. */
+  public static long getFirstEventId(long eventId) {
+    return eventId - (eventId - 1) % MAX_PAGE_SIZE;
+  }
+
   /** Returns {@code task} with this page. It has the events only once it is serialized. */
   public PollWorkflowTaskQueueResponse buildTask(PollWorkflowTaskQueueResponse.Builder task) {
     return task.setUnknownFields(encodeField(PollWorkflowTaskQueueResponse.HISTORY_FIELD_NUMBER))

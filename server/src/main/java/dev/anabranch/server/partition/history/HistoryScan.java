@@ -75,8 +75,8 @@ public final class HistoryScan {
                 : ByteString.EMPTY;
   }
 
-  public EncodedEvents copyEvents() {
-    return EncodedEvents.copyEvents(events);
+  public ScannedEvents copyEvents() {
+    return new ScannedEvents(EncodedEvents.copyEvents(events), getPositionId());
   }
 
   public List<HistoryEvent> parseInheritedEvents() {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last events of the current run. They are consecutive and end at its last event. Immutable.
  *
- * @param earlier all events before {@code unseen}, or null. They are kept from the first replay of
- *     the run on, until the history exceeds the limits.
+ * @param earlier all events of the history's last page that precede {@code unseen}, or null. They
+ *     are kept from the first replay of the run on, until that page exceeds the limits.
  * @param unseen events since the last completed workflow task, which a sticky task carries
  */
 public record RecentEvents(@Nullable EncodedEvents earlier, EncodedEvents unseen) {
@@ -32,19 +32,27 @@ public record RecentEvents(@Nullable EncodedEvents earlier, EncodedEvents unseen
         before.earlier == null
             ? null
             : before.earlier.appendEvents(before.unseen.sliceEvents(0, seenCount)),
-        before.unseen.sliceEvents(seenCount, oldCount).appendEvents(added));
+        before.unseen.sliceEvents(seenCount, oldCount).appendEvents(added),
+        run);
   }
 
   /**
-   * Returns the whole history of {@code run}, unless that leaves a gap or is too large.
+   * Returns the whole last page of {@code run}, unless that leaves a gap or is too large.
    *
-   * @param firstEvents consecutive events from the run's first
+   * @param events consecutive events from {@code firstEventId}
    */
-  public RecentEvents addFirstEvents(EncodedEvents firstEvents, RunState run) {
-    long missingCount = run.getNextEventId() - 1 - unseen.count();
-    return missingCount > firstEvents.count()
+  public RecentEvents addEarlierEvents(long firstEventId, EncodedEvents events, RunState run) {
+    long missingCount = Math.max(0, run.getNextEventId() - unseen.count() - firstEventId);
+    return missingCount > events.count()
+            || firstEventId > HistoryPage.getFirstEventId(run.getNextEventId() - 1)
         ? this
-        : createWithinLimits(firstEvents.sliceEvents(0, (int) missingCount), unseen);
+        : createWithinLimits(events.sliceEvents(0, (int) missingCount), unseen, run);
+  }
+
+  /** Returns the number of events of the last page of {@code run} that precede {@code unseen}. */
+  private static int countEarlierEvents(RunState run, EncodedEvents unseen) {
+    long firstEventId = HistoryPage.getFirstEventId(run.getNextEventId() - 1);
+    return (int) Math.max(0, run.getNextEventId() - unseen.count() - firstEventId);
   }
 
   /** Returns the events of {@code run} in the inclusive range, if they are all here. */
@@ -61,17 +69,26 @@ public record RecentEvents(@Nullable EncodedEvents earlier, EncodedEvents unseen
         : null;
   }
 
+  public int getEventCount() {
+    return unseen.count() + (earlier == null ? 0 : earlier.count());
+  }
+
   public int getByteCount() {
     return unseen.bytes().size() + (earlier == null ? 0 : earlier.bytes().size());
   }
 
   private static RecentEvents createWithinLimits(
-      @Nullable EncodedEvents earlier, EncodedEvents unseen) {
-    RecentEvents events = new RecentEvents(earlier, unseen);
-    int eventCount = unseen.count() + (earlier == null ? 0 : earlier.count());
-    if (eventCount <= MAX_EVENT_COUNT && events.getByteCount() <= MAX_BYTE_COUNT) {
-      return events;
+      @Nullable EncodedEvents earlier, EncodedEvents unseen, RunState run) {
+    if (unseen.count() > MAX_EVENT_COUNT || unseen.bytes().size() > MAX_BYTE_COUNT) {
+      return EMPTY;
     }
-    return earlier == null ? EMPTY : createWithinLimits(null, unseen);
+    if (earlier != null) {
+      int startIndex = earlier.count() - countEarlierEvents(run, unseen);
+      var events = new RecentEvents(earlier.sliceEvents(startIndex, earlier.count()), unseen);
+      if (events.getByteCount() <= MAX_BYTE_COUNT) {
+        return events;
+      }
+    }
+    return new RecentEvents(null, unseen);
   }
 }

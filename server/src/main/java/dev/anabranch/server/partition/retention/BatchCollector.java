@@ -232,7 +232,7 @@ final class BatchCollector {
               run.getNextEventId() - 1,
               Integer.MAX_VALUE,
               PAGE_BYTES);
-      consumer.accept(scan.readEvents(storedRows, branch).copyEvents().bytes());
+      consumer.accept(scan.readEvents(storedRows, branch).copyEvents().events().bytes());
       positionId = scan.getPositionId();
       nextEventId = scan.getNextEventId();
       return scan.hasMore();

@@ -22,7 +22,7 @@ final class RecentEventsTest {
   void everyRangeOfAWholeHistoryIsFound() {
     RunState run = RunState.newBuilder().setNextEventId(8).build();
     RecentEvents partial = new RecentEvents(null, createEvents(5, 7));
-    RecentEvents whole = partial.addFirstEvents(createEvents(1, 6), run);
+    RecentEvents whole = partial.addEarlierEvents(1, createEvents(1, 6), run);
 
     for (int firstId = 1; firstId <= 7; firstId++) {
       for (int lastId = firstId; lastId <= 7; lastId++) {
@@ -33,7 +33,19 @@ final class RecentEventsTest {
       }
     }
     assertThat(whole.findEvents(run, 1, 8)).isNull();
-    assertThat(partial.addFirstEvents(createEvents(1, 3), run)).isEqualTo(partial);
+    assertThat(partial.addEarlierEvents(1, createEvents(1, 3), run)).isEqualTo(partial);
+  }
+
+  @Test
+  void onlyTheLastPageOfALongHistoryIsKept() {
+    RunState run = RunState.newBuilder().setNextEventId(2060).build();
+    RecentEvents partial = new RecentEvents(null, createEvents(2055, 2059));
+    RecentEvents lastPage = new RecentEvents(createEvents(2049, 2054), partial.unseen());
+
+    assertThat(partial.addEarlierEvents(2049, createEvents(2049, 2057), run)).isEqualTo(lastPage);
+    assertThat(partial.addEarlierEvents(2040, createEvents(2040, 2054), run)).isEqualTo(lastPage);
+    assertThat(partial.addEarlierEvents(2050, createEvents(2050, 2057), run)).isEqualTo(partial);
+    assertThat(partial.addEarlierEvents(1025, createEvents(1025, 2048), run)).isEqualTo(partial);
   }
 
   private static EncodedEvents createEvents(long firstId, long lastId) {
