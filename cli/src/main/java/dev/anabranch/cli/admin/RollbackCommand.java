@@ -84,7 +84,13 @@ public final class RollbackCommand {
   static final class ListCommand implements Runnable {
     private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
 
+    /** The first page is small, because the operator waits for it. */
+    private static final int FIRST_PAGE_SIZE = 100;
+
+    private static final int PAGE_SIZE = 5_000;
+
     private final long startMillis = System.currentTimeMillis();
+    private long printedRecordCount;
 
     @Option(names = "--workflow-id", paramLabel = "ID", description = "Only this workflow.")
     private String workflowId = "";
@@ -111,7 +117,9 @@ public final class RollbackCommand {
 
     @Override
     public void run() {
-      admin.printResult(admin.openStub(this::readRollbacks), RollbackPrinter::printRollbacks);
+      admin.printResult(
+          admin.openStub(this::readRollbacks),
+          (report, output) -> RollbackPrinter.printListEnd(report, printedRecordCount, output));
     }
 
     /** With {@code --follow} it prints the new records after each read, and never returns. */
@@ -162,27 +170,47 @@ public final class RollbackCommand {
       }
     }
 
-    /** Returns all pages as one, or with {@code --follow} the next page. */
+    /**
+     * With {@code --follow} it returns the next page, and with {@code --json} all pages as one.
+     * Otherwise it prints the records of each page, and returns none.
+     */
     private ListRollbacksResponse readPages(
         AdminServiceBlockingStub stub, String namespace, ByteString start) {
       ListRollbacksRequest.Builder request =
           ListRollbacksRequest.newBuilder()
               .setNamespace(namespace)
               .setWorkflowId(workflowId)
+              .setSinceTime(Timestamps.fromMillis(getSinceMillis()))
+              .setPageSize(follow ? 0 : FIRST_PAGE_SIZE)
               .setCursor(start);
       List<RollbackRecord> records = new ArrayList<>();
       ListRollbacksResponse page;
       do {
         page = stub.withDeadlineAfter(CALL_TIMEOUT).listRollbacks(request.build());
         page.getRollbacksList().stream().filter(this::isWithinMaxAge).forEach(records::add);
-        request.setCursor(page.getCursor());
+        if (!follow && !admin.isJson()) {
+          printRecords(namespace, records);
+          records.clear();
+        }
+        request.setCursor(page.getCursor()).setPageSize(PAGE_SIZE);
       } while (page.getHasMore() && !follow);
       return page.toBuilder().clearRollbacks().addAllRollbacks(records).build();
     }
 
+    private void printRecords(String namespace, List<RollbackRecord> records) {
+      ListRollbacksResponse.Builder page = ListRollbacksResponse.newBuilder();
+      records.forEach(record -> page.addRollbacks(record.toBuilder().setNamespace(namespace)));
+      admin.printResult(page.build(), RollbackPrinter::printRecords);
+      printedRecordCount += records.size();
+    }
+
+    /** Nodes of release 0.4.0 ignore {@code since_time}. */
     private boolean isWithinMaxAge(RollbackRecord rollback) {
-      return maxAge == null
-          || Timestamps.toMillis(rollback.getRecordTime()) >= startMillis - maxAge.toMillis();
+      return Timestamps.toMillis(rollback.getRecordTime()) >= getSinceMillis();
+    }
+
+    private long getSinceMillis() {
+      return maxAge == null ? 0 : Math.max(0, startMillis - maxAge.toMillis());
     }
   }
 

@@ -23,18 +23,22 @@ import java.io.PrintWriter;
 final class RollbackPrinter {
   private RollbackPrinter() {}
 
-  static void printRollbacks(ListRollbacksResponse response, PrintWriter output) {
-    if (response.getRollbacksCount() == 0) {
+  static void printRecords(ListRollbacksResponse page, PrintWriter output) {
+    page.getRollbacksList().forEach(rollback -> printRollback(rollback, output));
+  }
+
+  /** Prints what follows the records, of which there were {@code recordCount}. */
+  static void printListEnd(ListRollbacksResponse response, long recordCount, PrintWriter output) {
+    if (recordCount == 0) {
       GapPrinter.printAbsence("rollbacks", response.getGapsCount() == 0, output);
     }
-    response.getRollbacksList().forEach(rollback -> printRollback(rollback, output));
     GapPrinter.printGaps(response.getGapsList(), output);
     output.println("A step can also run twice without a rollback: see `anabranch rollback steps`.");
   }
 
   /** Prints a page that has new records, or whose gaps have changed. */
   static void printUpdate(ListRollbacksResponse page, PrintWriter output) {
-    page.getRollbacksList().forEach(rollback -> printRollback(rollback, output));
+    printRecords(page, output);
     GapPrinter.printGaps(page.getGapsList(), output);
     if (page.getRollbacksCount() == 0 && page.getGapsCount() == 0) {
       output.println("The missing writes have arrived.");

@@ -53,7 +53,8 @@ public final class PartitionHost implements AutoCloseable {
                 GroupKind.PARTITION,
                 session -> PartitionLeader.open(session, context, node, factories));
     PartitionReplication.registerMethods(endpoint, PartitionLeader::getReplication);
-    ReconciliationControl.registerMethods(endpoint, PartitionLeader::getReconciliation);
+    ReconciliationControl.registerMethods(
+        endpoint, PartitionLeader::getReconciliation, node.runtime().getClock());
     PartitionRetention.registerMethods(endpoint, PartitionLeader::getRetention);
   }
 

@@ -57,7 +57,7 @@ public final class AdminModule {
     rowDropper =
         new RowDropper(
             runtime.getControlLoop(), topology, operations, new ReplicationControl(router));
-    ReconciliationControl reconciliation = new ReconciliationControl(router, topology);
+    ReconciliationControl reconciliation = new ReconciliationControl(runtime, router, topology);
     reporter =
         new NamespaceReporter(
             runtime.getClock(),
@@ -67,7 +67,8 @@ public final class AdminModule {
             new ReplicationControl(router),
             reconciliation);
     reconciliationCalls =
-        new ReconciliationCalls(topology, failover.getDirectory(), reconciliation, reporter);
+        new ReconciliationCalls(
+            topology, failover.getDirectory(), reconciliation, reporter, runtime.getRandom());
   }
 
   public void registerCalls(ApiDispatcher api) {

@@ -34,6 +34,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
 
 /** The admin calls for rollbacks, branches, late signals and stalled steps, at the local site. */
 final class ReconciliationCalls {
@@ -45,6 +46,7 @@ final class ReconciliationCalls {
   private final NamespaceDirectory directory;
   private final ReconciliationControl control;
   private final NamespaceReporter reporter;
+  private final RollbackLister rollbackLister;
   private final PartitionPageTokens tokens;
   private final String localSite;
 
@@ -52,7 +54,9 @@ final class ReconciliationCalls {
       Topology topology,
       NamespaceDirectory directory,
       ReconciliationControl control,
-      NamespaceReporter reporter) {
+      NamespaceReporter reporter,
+      RandomGenerator random) {
+    this.rollbackLister = new RollbackLister(topology, control, random);
     this.topology = topology;
     this.directory = directory;
     this.control = control;
@@ -102,7 +106,7 @@ final class ReconciliationCalls {
         .listReportGaps(namespace)
         .thenCompose(
             gaps ->
-                new RollbackLister(topology, control)
+                rollbackLister
                     .listRollbacks(namespace.getId(), request, context)
                     .thenCompose(childReader::addChildSteps)
                     .thenApply(page -> page.toBuilder().addAllGaps(gaps).build()));

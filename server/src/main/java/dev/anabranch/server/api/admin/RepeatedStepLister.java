@@ -19,12 +19,18 @@ import dev.anabranch.server.multisite.reconciliation.ReconciliationControl;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Fills one page of repeated steps from consecutive partitions of the local site. */
+/**
+ * Fills one page of repeated steps from consecutive partitions of the local site. It reads as many
+ * of them concurrently as are expected to fit on the page.
+ */
 final class RepeatedStepLister {
   private static final int MIN_FULL_PAGE_BYTES = 512 << 10;
+  private static final int MAX_PREFETCH_COUNT = 32;
   private static final int REPLY_TIME_PER_READ_TIME = 4;
 
   private final Topology topology;
@@ -35,7 +41,10 @@ final class RepeatedStepLister {
   private final PartitionPageTokens tokens;
   private final Duration minReplyTime;
   private final ListRepeatedStepsResponse.Builder response = ListRepeatedStepsResponse.newBuilder();
+  private final Map<Integer, CompletableFuture<ListRepeatedStepsResponse>> firstPagesByPartition =
+      new HashMap<>();
   private int byteCount;
+  private int startedPartitionCount;
 
   RepeatedStepLister(
       Topology topology,
@@ -84,6 +93,36 @@ final class RepeatedStepLister {
               : new AncestorStepReport(reader, request.getWorkflowId()).readReport();
       return report.thenCompose(steps -> addPage(token, selectPage(steps, position)));
     }
+    int partitionIndex = token.getPartitionIndex();
+    CompletableFuture<ListRepeatedStepsResponse> page =
+        firstPagesByPartition.remove(partitionIndex);
+    if (page == null) {
+      page = callPartition(partitionIndex, position);
+    }
+    if (token.getPageToken().isEmpty()) {
+      prefetchFirstPages(partitionIndex);
+      startedPartitionCount++;
+    }
+    return page.thenCompose(steps -> addPage(token, steps));
+  }
+
+  /**
+   * The count at most doubles with each partition, so the reads that are not used stay in
+   * proportion.
+   */
+  private void prefetchFirstPages(int currentIndex) {
+    long fittingCount =
+        (long) (MIN_FULL_PAGE_BYTES - byteCount) * startedPartitionCount / Math.max(1, byteCount);
+    long count = Math.min(Math.min(fittingCount, startedPartitionCount), MAX_PREFETCH_COUNT);
+    long endIndex = Math.min(currentIndex + 1 + count, topology.getPartitionCount());
+    for (int index = currentIndex + 1; index < endIndex; index++) {
+      firstPagesByPartition.computeIfAbsent(
+          index, key -> callPartition(key, RepeatedStepPageToken.getDefaultInstance()));
+    }
+  }
+
+  private CompletableFuture<ListRepeatedStepsResponse> callPartition(
+      int partitionIndex, RepeatedStepPageToken position) {
     var partitionRequest =
         dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest.newBuilder()
             .setNamespaceId(namespaceId)
@@ -91,10 +130,8 @@ final class RepeatedStepLister {
             .setSinceMillis(Timestamps.toMillis(request.getSinceTime()))
             .setPageToken(position)
             .build();
-    return control
-        .listRepeatedSteps(
-            site, token.getPartitionIndex(), partitionRequest, context.getReplyTime())
-        .thenCompose(page -> addPage(token, page));
+    return control.listRepeatedSteps(
+        topology.getLocalNode().site(), partitionIndex, partitionRequest, context.getReplyTime());
   }
 
   /**

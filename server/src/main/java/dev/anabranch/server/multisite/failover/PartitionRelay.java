@@ -46,7 +46,7 @@ record PartitionRelay(FailoverContext context) {
     Duration timeout = Duration.ofMillis(call.getTimeoutMillis());
     return switch (call.getRequestCase()) {
       case GET_STATUS ->
-          control.getStatus(
+          control.getStatusWithoutActivations(
               call.getSite(),
               call.getPartitionIndex(),
               call.getGetStatus().getNamespaceId(),

@@ -160,7 +160,7 @@ final class ReplicationProbe {
                 .map(
                     index ->
                         control
-                            .getStatus(
+                            .getStatusWithoutActivations(
                                 namespace.getActiveSite(), index, namespaceId, TARGET_CHECK_TIMEOUT)
                             .handle((_, failure) -> failure == null))
                 .toList());
@@ -198,7 +198,7 @@ final class ReplicationProbe {
         timeout,
         (partitionIndex, remainingTime) ->
             control
-                .getStatus(site, partitionIndex, namespaceId, remainingTime)
+                .getStatusWithoutActivations(site, partitionIndex, namespaceId, remainingTime)
                 .thenApply(
                     status -> {
                       if (status.getNeedsDetachment()) {
@@ -234,7 +234,7 @@ final class ReplicationProbe {
     return callAllPartitions(
             partitionIndex ->
                 control
-                    .getStatus(site, partitionIndex, namespaceId, timeout)
+                    .getStatusWithoutActivations(site, partitionIndex, namespaceId, timeout)
                     .thenApply(Optional::of)
                     .exceptionally(_ -> Optional.empty()))
         .thenApply(responses -> responses.stream().flatMap(Optional::stream).toList())

@@ -84,8 +84,9 @@ public final class PartitionReconciliation {
     return transitionSink;
   }
 
-  public CompletableFuture<ListRollbacksResponse> listRollbacks(ListRollbacksRequest request) {
-    return readLongReport(reader -> new RollbackReport(reader, request).readPage());
+  CompletableFuture<ListRollbacksResponse> listRollbacks(
+      ListRollbacksRequest request, StepOutcomeCache cache) {
+    return readLongReport(reader -> new RollbackReport(reader, request, cache).readPage());
   }
 
   public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(

@@ -7,6 +7,9 @@ import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
@@ -33,6 +36,7 @@ import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Inspects and drives the reconciliation of any site's partitions, from any node. Thread-safe. */
 public final class ReconciliationControl {
@@ -78,19 +82,24 @@ public final class ReconciliationControl {
   private static final PeerMethod<RetryStepsRequest, RetryStepsResponse> RETRY_STEPS =
       createMethod("retrySteps", RetryStepsRequest.parser(), RetryStepsResponse.parser());
 
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+  private final NodeRuntime runtime;
   private final GroupRouter router;
   private final Topology topology;
 
-  public ReconciliationControl(GroupRouter router, Topology topology) {
+  public ReconciliationControl(NodeRuntime runtime, GroupRouter router, Topology topology) {
+    this.runtime = runtime;
     this.router = router;
     this.topology = topology;
   }
 
   /** Serves the calls of this class at partition leaders. */
   public static <L extends GroupLeader> void registerMethods(
-      LeaderEndpoint<L> endpoint, Function<L, PartitionReconciliation> accessor) {
+      LeaderEndpoint<L> endpoint, Function<L, PartitionReconciliation> accessor, NodeClock clock) {
+    StepOutcomeCache cache = new StepOutcomeCache(clock);
     endpoint.register(
-        LIST_ROLLBACKS, (leader, request) -> accessor.apply(leader).listRollbacks(request));
+        LIST_ROLLBACKS, (leader, request) -> accessor.apply(leader).listRollbacks(request, cache));
     endpoint.register(
         DESCRIBE_BRANCHES, (leader, request) -> accessor.apply(leader).describeBranches(request));
     endpoint.register(
@@ -114,42 +123,42 @@ public final class ReconciliationControl {
   public CompletableFuture<ListRollbacksResponse> listRollbacks(
       String site, int partitionIndex, ListRollbacksRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
-    return router.callLeader(site, group, LIST_ROLLBACKS, request, timeout);
+    return readReport(site, group, LIST_ROLLBACKS, request, timeout);
   }
 
   /** Returns one page of the steps of a partition that ran, or may have run, more than once. */
   public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(
       String site, int partitionIndex, ListRepeatedStepsRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
-    return router.callLeader(site, group, LIST_REPEATED_STEPS, request, timeout);
+    return readReport(site, group, LIST_REPEATED_STEPS, request, timeout);
   }
 
   /** Returns the steps and the children of one workflow ID that {@code request} selects. */
   public CompletableFuture<WorkflowSteps> readSteps(
       String site, ReadStepsRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
-    return router.callLeader(site, group, READ_STEPS, request, timeout);
+    return readReport(site, group, READ_STEPS, request, timeout);
   }
 
   /** Returns the child of {@code request} with its steps. */
   public CompletableFuture<RolledBackChild> describeRolledBackChild(
       String site, DescribeRolledBackChildRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getChild().getWorkflowId());
-    return router.callLeader(site, group, DESCRIBE_ROLLED_BACK_CHILD, request, timeout);
+    return readReport(site, group, DESCRIBE_ROLLED_BACK_CHILD, request, timeout);
   }
 
   /** Returns the history tree of a workflow ID. */
   public CompletableFuture<DescribeBranchesResponse> describeBranches(
       String site, DescribeBranchesRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
-    return router.callLeader(site, group, DESCRIBE_BRANCHES, request, timeout);
+    return readReport(site, group, DESCRIBE_BRANCHES, request, timeout);
   }
 
   /** Returns one page of the events of any branch, over all its runs. */
   public CompletableFuture<ReadBranchResponse> readBranch(
       String site, ReadBranchRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
-    return router.callLeader(site, group, READ_BRANCH, request, timeout);
+    return readReport(site, group, READ_BRANCH, request, timeout);
   }
 
   /** Counts the unfinished work of one partition. */
@@ -163,7 +172,7 @@ public final class ReconciliationControl {
   public CompletableFuture<ListLateSignalsResponse> listLateSignals(
       String site, int partitionIndex, ListLateSignalsRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
-    return router.callLeader(site, group, LIST_LATE_SIGNALS, request, timeout);
+    return readReport(site, group, LIST_LATE_SIGNALS, request, timeout);
   }
 
   /** Delivers a late signal, by a reset if no run is open. {@code site} must be active. */
@@ -180,6 +189,20 @@ public final class ReconciliationControl {
       String site, int partitionIndex, RetryStepsRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
     return router.callLeader(site, group, RETRY_STEPS, request, timeout);
+  }
+
+  /** A report changes nothing, so the next leader can answer if the first one is replaced. */
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> readReport(
+      String site, GroupId group, PeerMethod<Q, R> method, Q request, Duration timeout) {
+    NodeClock clock = runtime.getClock();
+    long deadlineNanos = clock.getMonotonicNanos() + timeout.toNanos();
+    Supplier<Duration> remainingTime =
+        () -> Duration.ofNanos(Math.max(0, deadlineNanos - clock.getMonotonicNanos()));
+    return Futures.retryWhileUnavailable(
+        runtime.getDataLoops().getFirst(),
+        RETRY_INTERVAL,
+        remainingTime,
+        () -> router.callLeader(site, group, method, request, remainingTime.get()));
   }
 
   private GroupId getGroupId(String namespaceId, String workflowId) {

@@ -5,18 +5,14 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.history.TransitionRange;
-import dev.anabranch.engine.reconciliation.StepInstance;
-import dev.anabranch.engine.reconciliation.TrackedStep;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.WorkflowHead;
-import dev.anabranch.protocol.reconciliation.ExecutionStatus;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
@@ -24,7 +20,6 @@ import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RollbackRecordOrBuilder;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
-import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.DroppedInputDeletions;
@@ -34,9 +29,9 @@ import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one page of rollback records, and derives their present outcomes. Blocking. */
 final class RollbackReport {
@@ -44,17 +39,21 @@ final class RollbackReport {
   private static final int MAX_PAGE_SIZE = 1000;
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_READ_ROWS = 20_000;
+  private static final int HISTORY_COST_PER_RECORD = 100;
 
   private final GroupReader reader;
   private final ListRollbacksRequest request;
+  private final StepOutcomeCache cache;
   private final int pageSize;
   private final ListRollbacksResponse.Builder response = ListRollbacksResponse.newBuilder();
-  private final Map<String, Optional<List<TrackedStep>>> stepsByWorkflowId = new HashMap<>();
+  private final Map<String, StepOutcomes> outcomesByWorkflowId = new HashMap<>();
   private int byteCount;
   private int readRowCount;
+  private long historyCost;
 
-  RollbackReport(GroupReader reader, ListRollbacksRequest request) {
+  RollbackReport(GroupReader reader, ListRollbacksRequest request, StepOutcomeCache cache) {
     this.reader = reader;
+    this.cache = cache;
     this.request = request;
     this.pageSize =
         request.getPageSize() <= 0
@@ -104,14 +103,16 @@ final class RollbackReport {
   }
 
   private boolean isSelected(RollbackRecord record) {
-    return request.getWorkflowId().isEmpty()
-        || request.getWorkflowId().equals(record.getWorkflowId());
+    return Timestamps.toMillis(record.getRecordTime()) >= request.getSinceMillis()
+        && (request.getWorkflowId().isEmpty()
+            || request.getWorkflowId().equals(record.getWorkflowId()));
   }
 
   private boolean addRecord(RollbackRecord record) {
     if (response.getRollbacksCount() >= pageSize
         || byteCount >= MAX_PAGE_BYTES
-        || readRowCount++ >= MAX_READ_ROWS) {
+        || readRowCount++ >= MAX_READ_ROWS
+        || (historyCost >= (long) HISTORY_COST_PER_RECORD * pageSize && needsHistory(record))) {
       response.setHasMore(true);
       return false;
     }
@@ -124,9 +125,14 @@ final class RollbackReport {
     return true;
   }
 
+  private boolean needsHistory(RollbackRecord record) {
+    return isSelected(record)
+        && RollbackLog.canHaveExecutions(record)
+        && findOutcomes(record) == null;
+  }
+
   private RollbackRecord addOutcomes(RollbackRecord record) {
-    WorkflowRows rows =
-        new WorkflowRows(reader, new WorkflowKey(request.getNamespaceId(), record.getWorkflowId()));
+    WorkflowRows rows = new WorkflowRows(reader, getKey(record));
     Branch winner = rows.readTree().getWinningBranch();
     RollbackRecord.Builder report = record.toBuilder();
     for (RolledBackInput.Builder input : report.getInputsBuilderList()) {
@@ -157,37 +163,16 @@ final class RollbackReport {
   }
 
   private void addStepOutcomes(WorkflowRows rows, RollbackRecord.Builder report) {
-    Optional<List<TrackedStep>> steps =
-        stepsByWorkflowId.computeIfAbsent(report.getWorkflowId(), _ -> readSteps(rows));
-    if (steps.isEmpty()) {
-      report
-          .getStepsBuilderList()
-          .forEach(step -> step.setOutcome(StepOutcome.STEP_OUTCOME_UNKNOWN));
-      return;
-    }
-    Map<Long, StepOutcome> outcomesByStepKey = new HashMap<>();
-    for (TrackedStep step : steps.get()) {
-      for (StepInstance instance : step.instances()) {
-        StepOutcome outcome = step.getOutcome(instance);
-        instance.step().getStepKeysList().forEach(key -> outcomesByStepKey.put(key, outcome));
-        instance.step().getExecutionsList().stream()
-            .filter(execution -> isLost(report, execution.getStartId()))
-            .reduce((_, later) -> later)
-            .filter(
-                execution -> execution.getStatus() != ExecutionStatus.EXECUTION_STATUS_COMPLETED)
-            .ifPresent(
-                execution -> report.addUnfinishedSteps(describeStep(step, execution, outcome)));
-      }
-    }
+    StepOutcomes outcomes =
+        Objects.requireNonNullElseGet(findOutcomes(report), () -> readOutcomes(rows));
+    report.addAllUnfinishedSteps(outcomes.listUnfinishedSteps(report.getLostRangesList()));
     WorkflowHead head = rows.findHead();
     boolean isPurged =
         head == null
             || TransitionIds.isAfter(head.getPurgeBoundaryId(), report.getForkId())
             || !TransitionIds.isAfter(report.getLosingTipId(), head.getGcWatermarkId());
     for (RolledBackStep.Builder step : report.getStepsBuilderList()) {
-      // The tracked steps omit one whose only execution is on a branch that has won again.
-      StepOutcome outcome =
-          outcomesByStepKey.getOrDefault(step.getStepKey(), StepOutcome.STEP_OUTCOME_SALVAGED);
+      StepOutcome outcome = outcomes.getOutcome(step.getStepKey());
       boolean claimsOneExecution =
           outcome == StepOutcome.STEP_OUTCOME_ROLLED_BACK
               || outcome == StepOutcome.STEP_OUTCOME_SALVAGED;
@@ -195,31 +180,25 @@ final class RollbackReport {
     }
   }
 
-  /** The result is empty if the workflow has more executions than a report can hold. */
-  private Optional<List<TrackedStep>> readSteps(WorkflowRows rows) {
+  private @Nullable StepOutcomes findOutcomes(RollbackRecordOrBuilder record) {
+    StepOutcomes outcomes =
+        outcomesByWorkflowId.computeIfAbsent(
+            record.getWorkflowId(),
+            _ -> cache.findOutcomes(request.getListingId(), getKey(record)));
+    return outcomes != null && outcomes.coversRecord(record.getSequence()) ? outcomes : null;
+  }
+
+  private StepOutcomes readOutcomes(WorkflowRows rows) {
     StepHistory history = StepHistory.readForkedSteps(rows);
-    readRowCount += history.getReadCost();
-    return history.exceedsLimit() ? Optional.empty() : Optional.of(history.matchSteps());
+    historyCost += history.getReadCost();
+    StepOutcomes outcomes = new StepOutcomes(history, RollbackLog.readLastSequence(reader));
+    outcomesByWorkflowId.put(rows.getKey().workflowId(), outcomes);
+    cache.storeOutcomes(request.getListingId(), rows.getKey(), outcomes, history.getReadCost());
+    return outcomes;
   }
 
-  private static boolean isLost(RollbackRecordOrBuilder record, TransitionId id) {
-    return record.getLostRangesList().stream()
-        .map(
-            lost ->
-                new TransitionRange(
-                    lost.getFailoverVersion(), lost.getFirstSequence(), lost.getLastSequence()))
-        .anyMatch(range -> range.contains(id));
-  }
-
-  private static RolledBackStep describeStep(
-      TrackedStep step, StepExecution execution, StepOutcome outcome) {
-    return RolledBackStep.newBuilder()
-        .setRunId(execution.getRunId())
-        .setScheduledEventId(execution.getScheduledEventId())
-        .setActivityId(execution.getActivityId())
-        .setActivityType(step.getActivityType())
-        .setOutcome(outcome)
-        .build();
+  private WorkflowKey getKey(RollbackRecordOrBuilder record) {
+    return new WorkflowKey(request.getNamespaceId(), record.getWorkflowId());
   }
 
   private static InputOutcome getInputOutcome(

@@ -2,6 +2,7 @@ package dev.anabranch.server.multisite.replication;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.Activation;
 import dev.anabranch.protocol.replication.ChangeIndexRange;
 import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.LogEntry;
@@ -44,6 +45,7 @@ final class OriginLog {
   private final String namespaceId;
   private final Consumer<OriginLog> commitListener;
   private final Consumer<String> changeListener;
+  private final Runnable activationListener;
   private final List<UnsealedEntry> unsealedEntries = new ArrayList<>();
   private final Deque<LogSegment> tail = new ArrayDeque<>();
   private long tailBytes;
@@ -66,7 +68,8 @@ final class OriginLog {
       LogDescriptor descriptor,
       Watermark end,
       Consumer<OriginLog> commitListener,
-      Consumer<String> changeListener) {
+      Consumer<String> changeListener,
+      Runnable activationListener) {
     this.session = session;
     this.namespaceId = namespaceId;
     this.descriptor = descriptor;
@@ -76,6 +79,7 @@ final class OriginLog {
 
     this.commitListener = commitListener;
     this.changeListener = changeListener;
+    this.activationListener = activationListener;
   }
 
   static long getFirstSequence(LogSegment segment) {
@@ -114,7 +118,8 @@ final class OriginLog {
   /** Stages the first entry. */
   void appendActivation(LogEntry entry) {
     appendEntry(entry, entry, 0);
-    storeDescriptor(descriptor.toBuilder().setActivation(entry.getActivation()).build());
+    setActivation(entry.getActivation());
+    storeDescriptor(descriptor);
   }
 
   /** Stages the next entry, which holds the serialized {@code transition}. */
@@ -156,7 +161,7 @@ final class OriginLog {
     }
     unsealedEntries.clear();
     staged = snapshotLog.getTrimmedThrough();
-    descriptor = descriptor.toBuilder().setActivation(snapshotLog.getActivation()).build();
+    setActivation(snapshotLog.getActivation());
     trimEntries(staged);
     Watermark end = staged;
     session.runAfterCommit(() -> advanceCommitted(end));
@@ -396,6 +401,11 @@ final class OriginLog {
       changeListener.accept(namespaceId);
       commitListener.accept(this);
     }
+  }
+
+  private void setActivation(Activation activation) {
+    descriptor = descriptor.toBuilder().setActivation(activation).build();
+    activationListener.run();
   }
 
   private void storeDescriptor(LogDescriptor newDescriptor) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.Activation;
 import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.LogStatus;
@@ -30,6 +31,7 @@ final class OriginLogs {
   private final Map<String, NavigableMap<Long, OriginLog>> logsByNamespace = new LinkedHashMap<>();
   private final List<Consumer<OriginLog>> commitListeners = new ArrayList<>();
   private final List<Consumer<String>> changeListeners = new ArrayList<>();
+  private final Map<String, LagWindowStarts> windowStartsByNamespace = new HashMap<>();
   private final Set<String> applyingNamespaceIds = new HashSet<>();
 
   /** The sender's positions in each snapshot that is being applied, from its first decoded page. */
@@ -145,14 +147,19 @@ final class OriginLogs {
    * entry of {@code version} inside such a window is never confirmed.
    */
   long limitToLagWindows(String namespaceId, long version, long sequence) {
-    long limit = sequence;
-    for (OriginLog later : getLogsByVersion(namespaceId).tailMap(version, false).values()) {
-      if (later.getDescriptor().hasActivation()) {
-        List<Watermark> window = later.getDescriptor().getActivation().getWatermarksList();
-        limit = Math.min(limit, Watermarks.getOrStart(window, version).getSequence());
+    return windowStartsByNamespace
+        .computeIfAbsent(namespaceId, this::computeWindowStarts)
+        .limitSequence(version, sequence);
+  }
+
+  private LagWindowStarts computeWindowStarts(String namespaceId) {
+    NavigableMap<Long, Activation> activationsByVersion = new TreeMap<>();
+    for (OriginLog log : listLogs(namespaceId)) {
+      if (log.getDescriptor().hasActivation()) {
+        activationsByVersion.put(log.getVersion(), log.getDescriptor().getActivation());
       }
     }
-    return limit;
+    return new LagWindowStarts(activationsByVersion);
   }
 
   /** Returns whether a site at {@code positions} lacks an entry that this site has trimmed. */
@@ -232,7 +239,8 @@ final class OriginLogs {
             stored.descriptor(),
             stored.end(),
             this::notifyCommit,
-            this::notifyChange);
+            this::notifyChange,
+            () -> windowStartsByNamespace.remove(stored.namespaceId()));
     logsByNamespace
         .computeIfAbsent(stored.namespaceId(), namespaceId -> new TreeMap<>())
         .put(log.getVersion(), log);

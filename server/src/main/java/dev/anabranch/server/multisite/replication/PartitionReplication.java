@@ -143,7 +143,10 @@ public final class PartitionReplication implements PeerBranches {
         (leader, request) -> accessor.apply(leader).pauseAndDrain(request));
     endpoint.register(
         ReplicationControl.GET_STATUS,
-        (leader, request) -> accessor.apply(leader).getStatus(request.getNamespaceId()));
+        (leader, request) ->
+            accessor
+                .apply(leader)
+                .getStatus(request.getNamespaceId(), request.getOmitActivations()));
   }
 
   public ReplicationServices getServices() {
@@ -260,11 +263,12 @@ public final class PartitionReplication implements PeerBranches {
         .leader()
         .awaitCommit()
         .thenCompose(committed -> peers.drainTo(request.getTargetSite(), namespaceId))
-        .thenCompose(drained -> getStatus(namespaceId));
+        .thenCompose(drained -> getStatus(namespaceId, /* omitsActivations= */ true));
   }
 
-  private CompletableFuture<PartitionStatus> getStatus(String namespaceId) {
-    PartitionStatus status = reporter.describeStatus(namespaceId);
+  private CompletableFuture<PartitionStatus> getStatus(
+      String namespaceId, boolean omitsActivations) {
+    PartitionStatus status = reporter.describeStatus(namespaceId, omitsActivations);
     // A leader that has lost its quorum must not report its partition as available.
     return session.leader().confirmLeadership().thenApply(_ -> status);
   }

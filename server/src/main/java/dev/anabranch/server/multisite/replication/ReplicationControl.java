@@ -74,11 +74,20 @@ public final class ReplicationControl {
   /** Returns the partition's watermarks, the lag window of each version, and each peer's lag. */
   public CompletableFuture<PartitionStatus> getStatus(
       String site, int partitionIndex, String namespaceId, Duration timeout) {
+    var request = PartitionStatusRequest.newBuilder().setNamespaceId(namespaceId).build();
     return router.callLeader(
-        site,
-        GroupId.forPartition(partitionIndex),
-        GET_STATUS,
-        PartitionStatusRequest.newBuilder().setNamespaceId(namespaceId).build(),
-        timeout);
+        site, GroupId.forPartition(partitionIndex), GET_STATUS, request, timeout);
+  }
+
+  /** Like {@link #getStatus}, for a caller that polls and reads no activation. */
+  public CompletableFuture<PartitionStatus> getStatusWithoutActivations(
+      String site, int partitionIndex, String namespaceId, Duration timeout) {
+    var request =
+        PartitionStatusRequest.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setOmitActivations(true)
+            .build();
+    return router.callLeader(
+        site, GroupId.forPartition(partitionIndex), GET_STATUS, request, timeout);
   }
 }

@@ -15,7 +15,7 @@ record StatusReporter(
     ConfirmationTracker confirmations,
     Activator activator,
     ReplicationServices replication) {
-  PartitionStatus describeStatus(String namespaceId) {
+  PartitionStatus describeStatus(String namespaceId, boolean omitsActivations) {
     PartitionStatus.Builder status =
         PartitionStatus.newBuilder()
             .setPartitionIndex(session.leader().getGroupId().index())
@@ -35,7 +35,7 @@ record StatusReporter(
     for (LogStatus log : logs.describeLogs(namespaceId)) {
       long version = log.getWatermark().getFailoverVersion();
       status.addLogs(
-          log.toBuilder()
+          (omitsActivations ? log.toBuilder().clearActivation() : log.toBuilder())
               .setConfirmedSequence(confirmations.computeConfirmedSequence(namespaceId, version)));
     }
     peers.listPeers(namespaceId).forEach(peer -> status.addPeers(describeLag(peer, namespaceId)));

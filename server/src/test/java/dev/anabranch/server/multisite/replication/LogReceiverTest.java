@@ -37,7 +37,8 @@ class LogReceiverTest {
           LogDescriptor.getDefaultInstance(),
           createWatermark(1),
           _ -> {},
-          _ -> {});
+          _ -> {},
+          () -> {});
   private final LogReceiver receiver = new LogReceiver(session, log, createSink(), () -> false);
 
   @Test
