@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
@@ -154,7 +155,17 @@ class RollbackPagingTest {
           nodes.stream().filter(node -> node.getNodeId().equals(leaderId)).findAny().orElseThrow();
       nodes.remove(leader);
 
-      leader.getMachine().pauseProcess();
+      AtomicBoolean isPaused = new AtomicBoolean();
+      leader
+          .getMachine()
+          .getDisk()
+          .setReadListener(
+              key -> {
+                if (PartitionRows.isInTable(key, PartitionTable.ROLLBACK)
+                    && !isPaused.getAndSet(true)) {
+                  leader.getMachine().pauseProcess();
+                }
+              });
       CompletableFuture<ListRollbacksResponse> page =
           nodes
               .getFirst()
@@ -163,6 +174,7 @@ class RollbackPagingTest {
               .call(AdminServiceGrpc.getListRollbacksMethod(), request, Duration.ofSeconds(30));
       scenario.waitUntil("the page is complete", page::isDone);
 
+      assertThat(isPaused).isTrue();
       assertThat(page.join().getRollbacksList()).isEqualTo(expected);
     }
   }

@@ -1,0 +1,12 @@
+# Statuses and watermark exchanges were cubic in the number of failovers
+
+**Found by** a tester (a model) of 0.4.0, as a lead: with 128 partitions per node, an idle graceful failover cost 0.9 CPU seconds at move 30 and 6.7 at move 90, and consecutive moves timed out from move 80.
+
+**Cause.** Each version has a log, and each activation lists the watermarks of all earlier ones. For each log, `OriginLogs.limitToLagWindows` searched the list of every later activation.
+The failover's probe also polled statuses that contained all activations, which it never reads.
+
+**Fix.** `LagWindowStarts` computes the limits of all versions once after each activation, in time that follows the activations' size. The probe asks for a status without them.
+
+**Not changed.** The stored activations, `namespace describe` and a report's gaps stay quadratic: 5,000 watermarks per partition after 100 failovers. Removing old logs would end that, but a fence, a restore and a late tail all rely on their watermarks.
+
+**Test.** `LagWindowStartsTest` equates the index with the plain form on 500 seeds. The simulator missed it because its runs have few failovers and measure no CPU time.
