@@ -107,6 +107,7 @@ public final class ResetHandler {
         createBacklog(request, base, inheritedCount),
         /* canScheduleTask= */ false);
     reapplyEvents(decision, request, skippedEvents);
+    OverrideHandler.copyOverrideToResetRun(decision, previous);
     for (PostResetOperation operation : request.getPostResetOperationsList()) {
       var update = operation.getUpdateWorkflowOptions();
       OverrideHandler.changeOptions(

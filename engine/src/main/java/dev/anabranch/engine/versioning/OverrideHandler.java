@@ -8,6 +8,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.protocol.state.RunState;
@@ -59,18 +60,56 @@ public final class OverrideHandler {
     VersioningOverride override =
         VersioningOverrides.normalizeOverride(options.getVersioningOverride());
     VersioningOverrides.checkOverride(decision, override, run.getStart().getTaskQueue().getName());
+    HistoryEvent.Builder event = createEvent(decision, override, identity);
+    InputReceipt receipt =
+        InputIds.createChainReceipt(InputIds.forOverride(decision.generateUuid()), run);
+    EventBuffer.addEvent(decision, event, TransitionRecord.newBuilder().setInput(receipt));
+  }
+
+  /**
+   * Gives the new reset run the override of {@code lastRun}, the run that was current. That can
+   * have changed in a retry, a cron run or an earlier reset, whose events the reset does not
+   * reapply.
+   */
+  public static void copyOverrideToResetRun(Decision decision, RunState lastRun) {
+    RunState run = decision.getRun();
+    VersioningOverride override = run.getVersioning().getInfo().getVersioningOverride();
+    VersioningOverride lastOverride = lastRun.getVersioning().getInfo().getVersioningOverride();
+    if (override.equals(lastOverride)
+        || !Runs.getFirstRunId(lastRun).equals(Runs.getFirstRunId(run))) {
+      return;
+    }
+    String queueName = run.getStart().getTaskQueue().getName();
+    boolean hasSameQueue = queueName.equals(lastRun.getStart().getTaskQueue().getName());
+    boolean isChanged;
+    if (lastOverride.equals(VersioningOverride.getDefaultInstance())) {
+      // Other overrides also end without a request: they are consumed, or are not inherited.
+      boolean hasSameBase =
+          lastRun.getOrigin().getBaseRunId().equals(run.getOrigin().getBaseRunId());
+      isChanged =
+          (override.hasPinned() && hasSameQueue) || (override.getAutoUpgrade() && hasSameBase);
+    } else {
+      String versionId = VersionIds.fromVersion(VersioningOverrides.getVersion(lastOverride));
+      isChanged =
+          hasSameQueue
+              || versionId.isEmpty()
+              || VersionRouter.hasWorkflowQueue(decision, versionId, queueName);
+    }
+    if (isChanged) {
+      decision.appendEvent(createEvent(decision, lastOverride, Runs.SERVER_IDENTITY));
+    }
+  }
+
+  private static HistoryEvent.Builder createEvent(
+      Decision decision, VersioningOverride override, String identity) {
     var attributes =
         WorkflowExecutionOptionsUpdatedEventAttributes.newBuilder().setIdentity(identity);
     Fields.copyIfSet(override, attributes::setVersioningOverride);
     attributes.setUnsetVersioningOverride(!attributes.hasVersioningOverride());
-    HistoryEvent.Builder event =
-        decision
-            .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED)
-            .setWorkerMayIgnore(true)
-            .setWorkflowExecutionOptionsUpdatedEventAttributes(attributes);
-    InputReceipt receipt =
-        InputIds.createChainReceipt(InputIds.forOverride(decision.generateUuid()), run);
-    EventBuffer.addEvent(decision, event, TransitionRecord.newBuilder().setInput(receipt));
+    return decision
+        .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED)
+        .setWorkerMayIgnore(true)
+        .setWorkflowExecutionOptionsUpdatedEventAttributes(attributes);
   }
 
   public static boolean isOverrideChange(HistoryEvent event) {

@@ -40,7 +40,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each task goes to the workers of its run's version, also through a rollback. */
 class VersionRoutingTest extends VersioningFixture {
@@ -271,9 +270,6 @@ class VersionRoutingTest extends VersioningFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A reset takes no override from the run of an earlier reset",
-      withExceptions = AssertionError.class)
   void overrideSurvivesASecondResetOfTheFirstRun() {
     startWorker(east, "1", VERSIONING_BEHAVIOR_PINNED);
     startWorker(east, "2", VERSIONING_BEHAVIOR_PINNED);
@@ -295,6 +291,45 @@ class VersionRoutingTest extends VersioningFixture {
     scenario.runFor(Duration.ofSeconds(5));
 
     assertThat(listBuildIds(east, WORKFLOW_ID).getLast()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetKeepsTheChangeOfAnOverrideInARetry(boolean isRemoval) {
+    startWorker(east, "1", VERSIONING_BEHAVIOR_PINNED);
+    startWorker(east, "2", VERSIONING_BEHAVIOR_PINNED);
+    setCurrentVersion("1");
+    ScenarioClient client = east.getClient();
+    var script = scenario.getScripts().registerScript(List.of(AWAIT_RELEASE, new Step.Fail()));
+    var start = scenario.getRequests().createStart(WORKFLOW_ID, script).toBuilder();
+    start.getRetryPolicyBuilder().setMaximumAttempts(5);
+    String firstRunId =
+        client
+            .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build())
+            .getRunId();
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    long eventId = getEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED).getFirst().getEventId();
+    var updateMethod = WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod();
+    client.call(updateMethod, REQUESTS.createPinnedOverride(WORKFLOW_ID, "1"));
+    sendSignal(east, "release");
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(getCurrentRunId(east)).isNotEqualTo(firstRunId);
+    var change = REQUESTS.createPinnedOverride(WORKFLOW_ID, "2").toBuilder();
+    client.call(
+        updateMethod, (isRemoval ? change.clearWorkflowExecutionOptions() : change).build());
+    sendSignal(east, "step");
+    scenario.runFor(Duration.ofSeconds(5));
+
+    var firstRun = RequestFactory.createExecution(WORKFLOW_ID, firstRunId);
+    String resetRunId =
+        client
+            .call(
+                WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+                scenario.getRequests().createReset(firstRun, eventId))
+            .getRunId();
+
+    var override = describeRun(east, resetRunId).getVersioningInfo().getVersioningOverride();
+    assertThat(override.getPinned().getVersion().getBuildId()).isEqualTo(isRemoval ? "" : "2");
   }
 
   @Test
