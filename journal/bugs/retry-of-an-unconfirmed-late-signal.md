@@ -3,7 +3,9 @@
 - **Found by:** a tester (a model), in 1 of 773 signals under load.
 - **Showed as:** a signal got `UNAVAILABLE`, was stranded, and became late. Its retry got OK, although no run had it.
 - **Cause:** the retry of a late signal repeated the OK that its first attempt can have had. With multi-site durability, a stranded attempt has had none.
-- **Open.** Answering `NOT_FOUND` in such a namespace takes one condition in `SignalHandler.signalWorkflow`. It violates `DefiniteRefusalInvariant`, by which a site refuses no signal that it stores.
-  That rule and the promise of multi-site durability conflict here. Next step: exempt a signal that the winning branch has recorded as late, as a refusal before the tail's arrival is.
-- **Test:** `StrandedLateSignalTest.retryOfALateSignalThatWasNeverConfirmedIsRefused`, an expected failure.
-- **Why the simulator missed it:** `SignalDeliveryInvariant` accepts "late" for every acknowledged signal, whatever the durability.
+- **Fix:** in such a namespace the retry gets `FAILED_PRECONDITION`, which says that no run has the signal and that it is stored as late. If a run is open, the retry delivers it, as before.
+- **Options:** the first attempt answered `NOT_FOUND`, and violated `DefiniteRefusalInvariant`: no site gives that answer for a signal that it stores. The rule is right. A sender that gets `NOT_FOUND`
+  has no reason to look for a stored copy, which an operator can still deliver. The state is a third one, so it gets its own answer, and the invariant is unchanged. `UNAVAILABLE` would be repeated for ever.
+- **Test:** `StrandedLateSignalTest.retryOfALateSignalThatWasNeverConfirmedIsRefused`. As an expected failure it had asked for `NOT_FOUND`. It now checks the code, the message, the listing and the later delivery.
+- **Cost:** none.
+- **Why the simulator missed it:** `MultiSiteInvariant` took the record that makes a signal late for the acknowledged write. It no longer does.

@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.ResourceExhaustedCause.RESOURCE_EXHAUSTED
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_FAIL;
 
 import com.google.common.collect.Iterables;
+import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.run.StartResult;
@@ -37,7 +38,8 @@ public final class SignalHandler {
 
   /**
    * A duplicate succeeds without effect, even if the run has closed since. That of a late signal
-   * delivers it if its run is open.
+   * delivers it if its run is open. Otherwise it fails with multi-site durability, under which a
+   * success means that a run has the signal.
    */
   public static void signalWorkflow(
       Decision decision,
@@ -48,6 +50,13 @@ public final class SignalHandler {
     boolean isRunOpen =
         decision.hasOpenRun() && (runId.isEmpty() || runId.equals(decision.getRun().getRunId()));
     if (earlier != null && !(isLate(earlier) && isRunOpen)) {
+      if (isLate(earlier) && MultiSiteSteps.coversEveryWrite(decision.getContext().settings())) {
+        throw Errors.createFailedPrecondition(
+            "No run has received the signal with request ID %s, and its run is closed. An earlier"
+                + " attempt rolled back, and is stored as a late signal, which"
+                + " `anabranch rollback deliver-signal` delivers.",
+            request.getRequestId());
+      }
       return;
     }
     RunState run = decision.requireOpenRun(runId);

@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.simulator.client.CallRecord;
 import dev.anabranch.simulator.ledger.PartitionRows;
@@ -117,7 +118,10 @@ final class MultiSiteInvariant implements Invariant {
     }
   }
 
-  /** {@code id} is the ID of a run, of an update or of a signal's request. */
+  /**
+   * {@code id} is the ID of a run, of an update or of a signal's request. A late signal reached no
+   * run.
+   */
   private void checkWrite(String namespace, String workflowId, String id) {
     if (coversEveryWrite(namespace)) {
       requireConfirmed(
@@ -126,7 +130,9 @@ final class MultiSiteInvariant implements Invariant {
               workflowId,
               record ->
                   record.getRunStarted().getRunId().equals(id)
-                      || record.getInput().getInputId().endsWith("/" + id)));
+                      || (record.getInput().getInputId().endsWith("/" + id)
+                          && record.getInput().getDisposition()
+                              != InputDisposition.INPUT_DISPOSITION_LATE)));
     }
   }
 

@@ -11,7 +11,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The acknowledged delivery of a late signal survives a failover. */
 class StrandedLateSignalTest extends PaymentFixture {
@@ -64,9 +63,6 @@ class StrandedLateSignalTest extends PaymentFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The retry of a late signal gets OK, also if no attempt was acknowledged",
-      withExceptions = AssertionError.class)
   void retryOfALateSignalThatWasNeverConfirmedIsRefused() {
     updateSettings(
         scenario,
@@ -80,8 +76,14 @@ class StrandedLateSignalTest extends PaymentFixture {
     finishScenario();
     assertThat(listLateSignalIds(central)).hasSize(1);
 
-    assertThat(catchApiException(() -> central.getClient().sendSignal(signal)).getCode())
-        .isEqualTo(Code.NOT_FOUND);
+    var error = catchApiException(() -> central.getClient().sendSignal(signal));
+    assertThat(error.getCode()).isEqualTo(Code.FAILED_PRECONDITION);
+    assertThat(error).hasMessageContaining("stored as a late signal");
+    assertThat(listLateSignalIds(central)).hasSize(1);
+
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    central.getClient().sendSignal(signal);
+    assertThat(getSignals(central)).containsExactly(signal.getRequestId());
   }
 
   private SignalWorkflowExecutionRequest createLateSignal() {
