@@ -320,6 +320,27 @@ class ResetBeforeRetryTest extends ThreeSiteFixture {
     assertThat(longChainScanCount).isLessThan(2 * shortChainScanCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 210})
+  void signalThatWaitedForALateRetryReachesEachResetRunOnce(int runCount) {
+    var start = createRetriedStart(2, new Step.Fail());
+    east.startWorker();
+    String firstRunId =
+        east.getClient()
+            .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build())
+            .getRunId();
+    scenario.runFor(Duration.ofSeconds(2).multipliedBy(runCount));
+    String lastRunId = getCurrentRunId(east);
+    east.getClient()
+        .pollUntil("a waiting retry", () -> getCurrentRunId(east), id -> !id.equals(lastRunId));
+    String quote = sendSignal(east, "quote");
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(listSignals(resetRun(firstRunId))).containsExactly(quote);
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+  }
+
   /**
    * Retries the current run until the workflow ID has {@code totalRunCount} runs, and resets it.
    */

@@ -17,6 +17,7 @@ import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.server.leader.workflow.LeaderCall;
 import dev.anabranch.server.leader.workflow.StartLookup;
 import dev.anabranch.server.partition.RunHistory;
@@ -112,13 +113,13 @@ final class WorkflowReset {
       return completedFuture(history);
     }
     if (++abandonedRunCount > MAX_ABANDONED_RUN_COUNT) {
-      return skipToCurrentRun(history);
+      return skipToLastRun(history, "");
     }
     return findRun(CloseEvents.getNextRunId(history.run().getCloseEvent()))
         .thenCompose(
             next -> {
               if (next.isEmpty()) {
-                return skipToCurrentRun(history);
+                return skipToLastRun(history, "");
               }
               collectEvents(next.get(), this::isUnhandledInput);
 
@@ -126,17 +127,31 @@ final class WorkflowReset {
             });
   }
 
-  /** Skips the runs after {@code history}, and returns the chain's last run. */
-  private CompletableFuture<RunHistory> skipToCurrentRun(RunHistory history) {
-
-    return findRun("")
-        .thenApply(
-            current -> {
-              if (current.isEmpty()
-                  || !getOriginRunId(current.get()).equals(getOriginRunId(history))) {
-                return history;
+  /**
+   * Returns the last successor of {@code history}, or {@code history} if that is unknown. The
+   * search goes back from the run {@code runId} through the runs that earlier resets have
+   * terminated.
+   */
+  private CompletableFuture<RunHistory> skipToLastRun(RunHistory history, String runId) {
+    return findRun(runId)
+        .thenCompose(
+            later -> {
+              if (later.isEmpty()
+                  || !Runs.getFirstRunId(later.get().run())
+                      .equals(Runs.getFirstRunId(history.run()))) {
+                return completedFuture(history);
               }
-              return collectEvents(current.get(), this::isUnhandledInput);
+              if (getOriginRunId(later.get()).equals(getOriginRunId(history))) {
+                return completedFuture(collectEvents(later.get(), this::isUnhandledInput));
+              }
+              RunStarted origin = later.get().run().getOrigin();
+              String earlierRunId =
+                  origin.getRunId().equals(getOriginRunId(later.get()))
+                      ? origin.getSignalBacklog().getSourceRunId()
+                      : getOriginRunId(later.get());
+              return earlierRunId.isEmpty()
+                  ? completedFuture(history)
+                  : skipToLastRun(history, earlierRunId);
             });
   }
 
