@@ -32,6 +32,15 @@ public final class VersionInheritance {
         getInheritedVersion(decision, parent, queueName), start::setInheritedPinnedVersion);
   }
 
+  /** Returns the version to which the child of {@code start} will be pinned, or an empty string. */
+  public static String getPinnedVersionId(ChildStart start) {
+    return VersionIds.fromVersion(
+        start.getRequest().hasVersioningOverride()
+            ? VersioningOverrides.getVersion(
+                VersioningOverrides.normalizeOverride(start.getRequest().getVersioningOverride()))
+            : start.getInheritedPinnedVersion());
+  }
+
   /**
    * Continue-as-new keeps the pinned version unless it asks for an upgrade. A retry keeps it only
    * if the failed run had inherited it, and a cron run never does.

@@ -33,7 +33,6 @@ import dev.anabranch.server.partition.context.StateChange.RunChange;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +54,7 @@ final class PartitionVisibility implements GroupLeader {
   private final ScanScheduler scheduler;
   private final Set<ScanTask> tasks = new LinkedHashSet<>();
   private final RunCounters counters;
+  private final VersionUsage versionUsage;
 
   PartitionVisibility(Partition partition, ScanScheduler scheduler) {
     this.session = partition.getSession();
@@ -63,6 +63,7 @@ final class PartitionVisibility implements GroupLeader {
     this.confirmations = partition.getConfirmations();
     this.scheduler = scheduler;
     this.counters = new RunCounters(session, partition.getPacer());
+    this.versionUsage = new VersionUsage(partition);
     partition.addStateListener(this::indexChange);
     new AttributeBackfill(partition, (key, run) -> indexRun(key, run, session)).start();
   }
@@ -179,37 +180,13 @@ final class PartitionVisibility implements GroupLeader {
             });
   }
 
-  /** Returns no version unless this partition is active and awaits no stranded transitions. */
   CompletableFuture<UnusedVersionsResponse> listUnusedVersions(UnusedVersionsRequest request) {
-    String namespaceId = request.getNamespaceId();
-    if (!lease.isWritable(namespaceId) || lagWindows.hasOpenLagWindow(namespaceId)) {
-      return CompletableFuture.completedFuture(UnusedVersionsResponse.getDefaultInstance());
-    }
-    return lease
-        .runRead(namespaceId, session::confirmLeadership)
-        .thenCompose(_ -> session.readScan(reader -> readUnusedVersions(reader, request)));
+    return versionUsage.listUnusedVersions(request);
   }
 
   @Override
   public void close() {
     List.copyOf(tasks).forEach(ScanTask::cancel);
-  }
-
-  private static UnusedVersionsResponse readUnusedVersions(
-      KeyValueReader reader, UnusedVersionsRequest request) {
-    List<String> unusedIds = new ArrayList<>(request.getVersionIdsList());
-    for (String versionId : request.getVersionIdsList()) {
-      byte[] prefix =
-          IndexLayout.getPinnedRunPrefix(request.getNamespaceId(), versionId).toByteArray();
-      reader.scan(
-          prefix,
-          KeyBuilder.getPrefixEnd(prefix),
-          (_, _) -> {
-            unusedIds.remove(versionId);
-            return false;
-          });
-    }
-    return UnusedVersionsResponse.newBuilder().addAllVersionIds(unusedIds).build();
   }
 
   /** The scan sees the changes that are staged by now, and is told of all later ones. */
@@ -241,6 +218,9 @@ final class PartitionVisibility implements GroupLeader {
     String namespaceId = key.namespaceId();
     IndexWriter.replaceRows(writer, namespaceId, before, after);
     for (WorkflowExecutionInfo info : Arrays.asList(before, after)) {
+      if (info != null) {
+        versionUsage.recordChange(namespaceId, info);
+      }
       if (info != null && !tasks.isEmpty()) {
         byte[] runKey = IndexLayout.getRunKey(info).toByteArray();
         tasks.forEach(task -> task.recordChange(namespaceId, runKey));

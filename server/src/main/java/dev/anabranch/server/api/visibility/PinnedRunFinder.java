@@ -40,12 +40,31 @@ public final class PinnedRunFinder {
   /**
    * Returns those of {@code versionIds} that no open run is pinned to. Every version counts as used
    * while a partition does not answer or can still receive stranded runs.
+   *
+   * <p>Partitions answer at different instants, between which a run can pass its version to a child
+   * and close. So they are asked twice. If no pinned run has changed in between, none was open
+   * anywhere when the first round ended.
    */
   public CompletableFuture<List<String>> listUnusedVersions(
       NamespaceRecord namespace, List<String> versionIds) {
     if (versionIds.isEmpty()) {
       return completedFuture(versionIds);
     }
+    return askPartitions(namespace, versionIds)
+        .thenCompose(
+            firstRound -> {
+              List<String> candidateIds = selectUnusedVersions(versionIds, firstRound, firstRound);
+              return candidateIds.isEmpty()
+                  ? completedFuture(candidateIds)
+                  : askPartitions(namespace, candidateIds)
+                      .thenApply(
+                          secondRound ->
+                              selectUnusedVersions(candidateIds, firstRound, secondRound));
+            });
+  }
+
+  private CompletableFuture<List<UnusedVersionsResponse>> askPartitions(
+      NamespaceRecord namespace, List<String> versionIds) {
     var request =
         UnusedVersionsRequest.newBuilder()
             .setNamespaceId(namespace.getId())
@@ -63,12 +82,23 @@ public final class PinnedRunFinder {
                   SEARCH_TIMEOUT)
               .exceptionally(_ -> UnusedVersionsResponse.getDefaultInstance()));
     }
-    return Futures.collectAll(calls)
-        .thenApply(
-            responses -> {
-              List<String> unusedIds = new ArrayList<>(versionIds);
-              responses.forEach(response -> unusedIds.retainAll(response.getVersionIdsList()));
-              return unusedIds;
-            });
+    return Futures.collectAll(calls);
+  }
+
+  private static List<String> selectUnusedVersions(
+      List<String> versionIds,
+      List<UnusedVersionsResponse> firstRound,
+      List<UnusedVersionsResponse> lastRound) {
+    List<String> unusedIds = new ArrayList<>(versionIds);
+    for (int index = 0; index < firstRound.size(); index++) {
+      UnusedVersionsResponse first = firstRound.get(index);
+      UnusedVersionsResponse last = lastRound.get(index);
+      unusedIds.retainAll(last.getVersionIdsList());
+      unusedIds.removeIf(
+          id ->
+              first.getLeaderEpoch() != last.getLeaderEpoch()
+                  || first.getChangeCountsOrDefault(id, 0) != last.getChangeCountsOrDefault(id, 0));
+    }
+    return unusedIds;
   }
 }
