@@ -74,11 +74,11 @@ groups:
           summary: "{{ $labels.peer }} is {{ $value | humanizeDuration }} behind {{ $labels.site }}"
           description: "A forced failover would roll back that much. Check the link and the standby site."
       - alert: AnabranchHistoryRolledBack
-        expr: sum by (site, namespace) (increase(anabranch_reconciliation_switches_total[10m])) > 0
+        expr: sum by (site, namespace) (increase(anabranch_reconciliation_switches_total[10m])) > 0 or sum by (site, namespace) (increase(anabranch_reconciliation_tails_total[10m])) > 0
         labels: {severity: info}
         annotations:
           runbook: docs/reconciliation.md#read-a-rollback-record
-          summary: "Histories of namespace {{ $labels.namespace }} at {{ $labels.site }} have switched branches"
+          summary: "Histories of namespace {{ $labels.namespace }} have rolled back, as seen at {{ $labels.site }}"
           description: "Run `anabranch rollback steps` to see the steps that can have run twice."
       - alert: AnabranchInputsPending
         expr: sum by (site) (anabranch_reconciliation_inputs_pending) > 0

@@ -188,6 +188,8 @@ class InputCasesTest extends ThreeSiteFixture {
     finishScenario();
     assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_LATE);
     assertThat(central.getCounterTotal("anabranch.reconciliation.signals.late")).isOne();
+    // The alert on rollbacks cannot rely on the old site, which counts them right after its start.
+    assertThat(central.getCounterTotal("anabranch.reconciliation.tails")).isPositive();
 
     var delivery =
         DeliverLateSignalRequest.newBuilder()

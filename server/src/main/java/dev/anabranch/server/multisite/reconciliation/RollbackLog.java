@@ -131,6 +131,7 @@ public final class RollbackLog {
           tail.tipId,
           tail.parts,
           List.of());
+      store.getContext().getRollbackCounters(key).strandedTails().increment();
     }
   }
 

@@ -12,7 +12,11 @@ public final class RollbackCounters {
 
   /** The counters of one namespace. */
   public record Counters(
-      Counter branchSwitches, Counter lateSignals, Counter reopenedRuns, Counter droppedInputs) {}
+      Counter branchSwitches,
+      Counter strandedTails,
+      Counter lateSignals,
+      Counter reopenedRuns,
+      Counter droppedInputs) {}
 
   public RollbackCounters(MeterRegistry registry, NamespaceDirectory directory) {
     this.directory = directory;
@@ -40,6 +44,7 @@ public final class RollbackCounters {
   private static Counters createCounters(MeterRegistry registry, String namespace) {
     return new Counters(
         registry.counter("anabranch.reconciliation.switches", "namespace", namespace),
+        registry.counter("anabranch.reconciliation.tails", "namespace", namespace),
         registry.counter("anabranch.reconciliation.signals.late", "namespace", namespace),
         registry.counter("anabranch.reconciliation.runs.reopened", "namespace", namespace),
         registry.counter("anabranch.reconciliation.inputs.dropped", "namespace", namespace));
