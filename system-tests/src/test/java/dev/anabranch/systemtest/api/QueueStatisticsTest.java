@@ -1,19 +1,26 @@
 package dev.anabranch.systemtest.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.ListTaskQueuesRequest;
+import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.Step;
 import io.temporal.api.taskqueue.v1.TaskQueueStats;
+import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class QueueStatisticsTest {
   private final Scenario scenario =
@@ -62,9 +69,6 @@ final class QueueStatisticsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The count omits the partitions without a leader, and does not say so",
-      withExceptions = AssertionError.class)
   void countWithoutAQuorumIsCompleteOrRefused() {
     worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("step", 0)));
     east.getNodes().stream().skip(1).forEach(node -> node.getMachine().killProcess());
@@ -75,6 +79,30 @@ final class QueueStatisticsTest {
     } catch (ApiException error) {
       assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
     }
+  }
+
+  @Test
+  void listWithoutAQuorumIsRefusedAndPollersAreStillDescribed() {
+    worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("step", 0)));
+    east.getNodes().stream().skip(1).forEach(node -> node.getMachine().killProcess());
+    scenario.runFor(Duration.ofSeconds(20));
+    ScenarioClient client = east.getClient();
+    var list = ListTaskQueuesRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
+    var description =
+        DescribeTaskQueueRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(RequestFactory.TASK_QUEUE)
+            .build();
+
+    assertThatThrownBy(() -> client.callOnce(AdminServiceGrpc.getListTaskQueuesMethod(), list))
+        .hasMessageContaining("4 of 4 partitions have no leader");
+    assertThatNoException()
+        .isThrownBy(
+            () -> client.call(WorkflowServiceGrpc.getDescribeTaskQueueMethod(), description));
+
+    east.startNodes();
+    assertThat(client.call(AdminServiceGrpc.getListTaskQueuesMethod(), list).getQueuesList())
+        .anyMatch(queue -> queue.getStats().getApproximateBacklogCount() == 1);
   }
 
   private TaskQueueStats readActivityStats() {

@@ -61,6 +61,11 @@ final class NamespaceOperations {
     return client.refreshDirectory(REFRESH_TIMEOUT).handle((_, _) -> directory.getByName(name));
   }
 
+  /** Like {@link #resolveNamespace}, and fails unless this site stores the namespace. */
+  CompletableFuture<NamespaceRecord> resolveStoredNamespace(String name) {
+    return resolveNamespace(name).thenApply(_ -> directory.getStoredNamespace(name, localSite));
+  }
+
   /** Returns the record after a linearizable read, for a change that depends on it. */
   CompletableFuture<NamespaceRecord> readLatestNamespace(String name, CallContext context) {
     return client

@@ -53,7 +53,7 @@ record TaskQueueCalls(NamespaceOperations operations, Matcher matcher, NodeClock
         AdminServiceGrpc.getListTaskQueuesMethod(),
         (request, _) ->
             operations
-                .resolveNamespace(request.getNamespace())
+                .resolveStoredNamespace(request.getNamespace())
                 .thenCompose(namespace -> listQueues(namespace, request.getStartName())));
   }
 

@@ -44,7 +44,8 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
       return describeVersions(queue, routing, types.isEmpty() ? DEFAULT_TYPES : types);
     }
     List<String> versionIds = listVersionIds(queue, routing, List.of(request.getTaskQueueType()));
-    return describeType(queue, versionIds, request.getTaskQueueType())
+    boolean needsBacklog = request.getReportStats() || request.getIncludeTaskQueueStatus();
+    return describeType(queue, versionIds, request.getTaskQueueType(), needsBacklog)
         .thenApply(
             info -> {
               var response = DescribeTaskQueueResponse.newBuilder().addAllPollers(info.pollers());
@@ -68,7 +69,10 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
   /** Returns the pollers and the total backlog of all versions of {@code queue}. */
   public CompletableFuture<QueueReport> describeAllVersions(QueueKey queue, TaskRouting routing) {
     return describeType(
-        queue, listVersionIds(queue, routing, List.of(queue.getType())), queue.getType());
+        queue,
+        listVersionIds(queue, routing, List.of(queue.getType())),
+        queue.getType(),
+        /* needsBacklog= */ true);
   }
 
   private static void addConfig(
@@ -123,7 +127,7 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
       if (type != TaskQueueType.UNRECOGNIZED) {
         versionInfo =
             versionInfo.thenCombine(
-                describeType(queue, List.of(versionId), type),
+                describeType(queue, List.of(versionId), type, /* needsBacklog= */ true),
                 (builder, info) ->
                     builder.putTypesInfo(
                         type.getNumber(),
@@ -137,13 +141,13 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
   }
 
   private CompletableFuture<QueueReport> describeType(
-      QueueKey queue, List<String> versionIds, TaskQueueType type) {
+      QueueKey queue, List<String> versionIds, TaskQueueType type, boolean needsBacklog) {
     if (type == TaskQueueType.TASK_QUEUE_TYPE_NEXUS) {
       return completedFuture(QueueReport.mergeDescriptions(List.of(), clock.getWallClockMillis()));
     }
     boolean isActivityQueue = type == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
     QueueKey typedQueue = new QueueKey(queue.namespaceId(), queue.name(), isActivityQueue);
-    return describeQueues(versionIds.stream().map(typedQueue::withVersion).toList());
+    return describeQueues(versionIds.stream().map(typedQueue::withVersion).toList(), needsBacklog);
   }
 
   private static List<String> listVersionIds(
@@ -161,7 +165,13 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
 
   /** Returns the pollers and the total backlog of {@code queues}. */
   public CompletableFuture<QueueReport> describeQueues(List<QueueKey> queues) {
-    return Futures.collectAll(queues.stream().map(matcher::describeQueue).toList())
+    return describeQueues(queues, /* needsBacklog= */ true);
+  }
+
+  private CompletableFuture<QueueReport> describeQueues(
+      List<QueueKey> queues, boolean needsBacklog) {
+    return Futures.collectAll(
+            queues.stream().map(queue -> matcher.describeQueue(queue, needsBacklog)).toList())
         .thenApply(
             descriptions ->
                 QueueReport.mergeDescriptions(

@@ -41,6 +41,7 @@ final class BacklogCounter {
   private final QueueStatistics statistics;
   private final NamespaceDirectory directory;
   private final Map<QueueLabel, Long> rowCounts = new HashMap<>();
+  private boolean isCounted;
 
   /** By row key. Null after the scan. */
   private @Nullable Map<ByteString, FirstChange> firstChanges = new ConcurrentHashMap<>();
@@ -85,6 +86,10 @@ final class BacklogCounter {
 
   /** Call it when the session has closed. */
   void close() {
+    if (isCounted) {
+      isCounted = false;
+      statistics.removeCountedPartition(session.getGroupId().index());
+    }
     rowCounts.forEach((label, count) -> publishChange(label, -count));
     rowCounts.clear();
   }
@@ -110,6 +115,10 @@ final class BacklogCounter {
           if (firstChanges == changes) {
             firstChanges = null;
             counts.forEachEntry(this::addRows);
+            if (session.isOpen()) {
+              isCounted = true;
+              statistics.addCountedPartition(session.getGroupId().index());
+            }
           }
         },
         _ -> scheduleScan());

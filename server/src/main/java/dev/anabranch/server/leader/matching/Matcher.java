@@ -4,13 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.BoolValue;
-import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.versioning.VersionIds;
@@ -171,10 +169,10 @@ public final class Matcher {
         PollerShutdown.newBuilder().setQueue(key.toProto()).setIdentity(identity).build());
   }
 
-  /** Returns the first normal queues of each live node that answers, without versions. */
+  /** Returns the first normal queues of each node, without versions. Needs every partition. */
   public CompletableFuture<List<ListQueuesResponse>> listQueues(ListQueuesRequest request) {
-    return callLiveNodes(
-        MatchingMethods.LIST_QUEUES, request, ListQueuesResponse.getDefaultInstance());
+    return new SiteQuery<>(context, MatchingMethods.LIST_QUEUES, request)
+        .callAllLeaders(node -> node.hasCountedPartitions() ? node.getCountedPartitions() : null);
   }
 
   /** {@code listener} gets each queue with waiting tasks whose first poll has reached the site. */
@@ -249,23 +247,18 @@ public final class Matcher {
     queues.values().forEach(queue -> queue.endPolls(request -> true));
   }
 
-  /** Returns what each live node that answers knows of the queue. */
-  public CompletableFuture<List<QueueDescription>> describeQueue(QueueKey key) {
-    return callLiveNodes(
-        MatchingMethods.DESCRIBE_QUEUE, key.toProto(), QueueDescription.getDefaultInstance());
-  }
-
-  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<List<R>> callLiveNodes(
-      PeerMethod<Q, R> method, Q request, R emptyResponse) {
-    return Futures.collectAll(
-        context.topology().getLiveNodes().stream()
-            .map(
-                node ->
-                    context
-                        .transport()
-                        .call(node, method, request, MatchingMethods.CALL_TIMEOUT)
-                        .exceptionally(_ -> emptyResponse))
-            .toList());
+  /**
+   * Returns what each live node that answers knows of the queue. If {@code needsBacklog}, it fails
+   * with {@code UNAVAILABLE} unless they have counted every partition.
+   */
+  public CompletableFuture<List<QueueDescription>> describeQueue(
+      QueueKey key, boolean needsBacklog) {
+    SiteQuery<QueueId, QueueDescription> query =
+        new SiteQuery<>(context, MatchingMethods.DESCRIBE_QUEUE, key.toProto());
+    return needsBacklog
+        ? query.callAllLeaders(
+            node -> node.hasCountedPartitions() ? node.getCountedPartitions() : null)
+        : query.callLiveNodes();
   }
 
   public NodeId getRendezvousNode(QueueKey key) {
@@ -315,8 +308,9 @@ public final class Matcher {
   private CompletableFuture<QueueDescription> describeLocally(QueueId queueId) {
     QueueDescription.Builder description = QueueDescription.newBuilder();
     QueueKey key = QueueKey.fromProto(queueId);
-    statistics.describeQueue(
-        key, context.directory().getTaskRouting(key.namespaceId()), description);
+    TaskRouting routing = context.directory().getTaskRouting(key.namespaceId());
+    description.setCountedPartitions(
+        statistics.readCounts(() -> statistics.describeQueue(key, routing, description)));
     PollQueue queue = queues.get(key);
     if (queue != null) {
       long nowMillis = context.runtime().getClock().getWallClockMillis();
@@ -327,20 +321,25 @@ public final class Matcher {
   }
 
   private CompletableFuture<ListQueuesResponse> listLocally(ListQueuesRequest request) {
+    ListQueuesResponse.Builder response = ListQueuesResponse.newBuilder();
+    response.setCountedPartitions(
+        statistics.readCounts(() -> response.addAllQueues(listQueuePage(request))));
+    return completedFuture(response.build());
+  }
+
+  private List<QueueId> listQueuePage(ListQueuesRequest request) {
     Stream<QueueKey> polledQueues =
         queues.keySet().stream()
             .filter(key -> key.namespaceId().equals(request.getNamespaceId()))
             .filter(key -> key.name().equals(getNormalQueueName(key)));
-    List<QueueId> page =
-        Stream.concat(polledQueues.map(QueueKey::removeVersion), statistics.streamNormalQueues())
-            .filter(key -> key.namespaceId().equals(request.getNamespaceId()))
-            .filter(key -> key.name().compareTo(request.getStartName()) >= 0)
-            .distinct()
-            .sorted(QueueKey.NAME_ORDER)
-            .limit(request.getMaxCount())
-            .map(QueueKey::toProto)
-            .toList();
-    return completedFuture(ListQueuesResponse.newBuilder().addAllQueues(page).build());
+    return Stream.concat(polledQueues.map(QueueKey::removeVersion), statistics.streamNormalQueues())
+        .filter(key -> key.namespaceId().equals(request.getNamespaceId()))
+        .filter(key -> key.name().compareTo(request.getStartName()) >= 0)
+        .distinct()
+        .sorted(QueueKey.NAME_ORDER)
+        .limit(request.getMaxCount())
+        .map(QueueKey::toProto)
+        .toList();
   }
 
   private void removeLocally(PollerShutdown shutdown) {

@@ -1,13 +1,18 @@
 package dev.anabranch.server.leader.matching;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.versioning.VersionRouter;
+import dev.anabranch.protocol.matching.CountedPartitions;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -46,6 +51,8 @@ final class QueueStatistics {
   private final NavigableMap<Long, Map<QueueKey, Map<Integer, TaskCounts>>> countsByInterval =
       new ConcurrentSkipListMap<>();
 
+  private final Multiset<Integer> countedPartitions = ConcurrentHashMultiset.create();
+
   QueueStatistics(NodeClock clock, BacklogPacer pacer) {
     this.pacer = pacer;
     this.clock = clock;
@@ -63,6 +70,24 @@ final class QueueStatistics {
           counts.remove(group, 0L);
           return counts.isEmpty() ? null : counts;
         });
+  }
+
+  /** Call it after a leader has added all rows of its partition. */
+  void addCountedPartition(int partitionIndex) {
+    countedPartitions.add(partitionIndex);
+  }
+
+  /** Call it before that leader withdraws its rows. */
+  void removeCountedPartition(int partitionIndex) {
+    countedPartitions.remove(partitionIndex);
+  }
+
+  /** Runs {@code reader}, and returns the partitions that were counted before and after it. */
+  CountedPartitions readCounts(Runnable reader) {
+    Set<Integer> indexes = new TreeSet<>(countedPartitions);
+    reader.run();
+    indexes.retainAll(countedPartitions);
+    return CountedPartitions.newBuilder().addAllIndexes(indexes).build();
   }
 
   boolean hasRows(QueueKey queue) {

@@ -23,7 +23,7 @@ const MENU = new Map([
   ["namespaces", namespacesPage],
   ["nodes", nodesPage],
   ["workflows", addGapNotes(workflowsPage)],
-  ["queues", queuesPage],
+  ["queues", addGapNotes(queuesPage)],
   ["rollbacks", rollbacksPage],
   ["steps", repeatedStepsPage],
 ]);

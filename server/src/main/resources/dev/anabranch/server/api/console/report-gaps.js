@@ -35,10 +35,13 @@ export function addGapNotes(page) {
       });
       const [content] = await Promise.all([
         captureFailure(page.render(view)),
-        Promise.race([
-          pendingReasons,
-          new Promise((resolve) => setTimeout(resolve, MAX_WAIT_MILLIS)),
-        ]),
+        // On a page that refreshes, a provisional note would flicker.
+        page.refreshes
+          ? pendingReasons
+          : Promise.race([
+              pendingReasons,
+              new Promise((resolve) => setTimeout(resolve, MAX_WAIT_MILLIS)),
+            ]),
       ]);
       if (content instanceof Error) {
         throw new Error([content.message, ...reasons.map(formatIncompleteNote)].join("\n"));
