@@ -195,7 +195,9 @@ final class VersionLifecycle implements PollRegistrar {
   private CompletableFuture<Boolean> hasPollers(
       NamespaceRecord namespace, WorkerDeploymentVersionInfo version) {
     return Futures.collectAll(
-            listQueues(namespace, version).stream().map(matcher::describeQueue).toList())
+            listQueues(namespace, version).stream()
+                .map(queue -> matcher.describeQueue(queue, /* needsBacklog= */ false))
+                .toList())
         .thenApply(
             queues ->
                 queues.stream()
