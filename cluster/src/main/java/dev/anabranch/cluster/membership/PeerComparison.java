@@ -31,7 +31,11 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   private static final long MAX_REMOTE_SILENCE_MICROS = 2_500_000;
 
   /** A latency is high above {@code ratio} times the peers' and {@code excessMicros} more. */
-  private record Threshold(double ratio, long excessMicros) {}
+  record Threshold(double ratio, long excessMicros) {
+    boolean isExceeded(double micros, double peerMicros) {
+      return micros > ratio * peerMicros && micros > peerMicros + excessMicros;
+    }
+  }
 
   private static final Threshold EVICTION = new Threshold(4, 20_000);
   private static final Threshold RECOVERY = new Threshold(2, 10_000);
@@ -138,7 +142,7 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         getPeerMedian(getMicros) / 1000);
   }
 
-  private static long sumLatencyMicros(NodePerformance performance) {
+  static long sumLatencyMicros(NodePerformance performance) {
     return performance.getRoundTripMicros()
         + performance.getSchedulingDelayMicros()
         + performance.getQueueDelayMicros()
@@ -146,7 +150,7 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   }
 
   /** Only a partition's leader exchanges its log with the other sites. */
-  private boolean lacksRemoteLinks() {
+  boolean lacksRemoteLinks() {
     return node.getSilentSitesList().stream().anyMatch(this::isConnectedToMostPeers)
         || (node.getRemoteSilenceMicros() > MAX_REMOTE_SILENCE_MICROS
             && 2 * getPeerMedian(NodePerformance::getRemoteSilenceMicros)
@@ -172,10 +176,7 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   }
 
   private boolean isHigh(ToDoubleFunction<NodePerformance> getMicros, Threshold threshold) {
-    double micros = getMicros.applyAsDouble(node);
-    double peerMicros = getPeerMedian(getMicros);
-    return micros > threshold.ratio() * peerMicros
-        && micros > peerMicros + threshold.excessMicros();
+    return threshold.isExceeded(getMicros.applyAsDouble(node), getPeerMedian(getMicros));
   }
 
   private double getPeerMedian(ToDoubleFunction<NodePerformance> getValue) {

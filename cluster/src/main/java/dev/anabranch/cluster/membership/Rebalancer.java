@@ -1,11 +1,10 @@
 package dev.anabranch.cluster.membership;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.membership.HeartbeatRequest;
@@ -42,6 +41,7 @@ final class Rebalancer {
   private final GroupRouter router;
   private final Transport transport;
   private final MemberTracker tracker;
+  private final LeaderTargets leaderTargets;
   private final Topology topology;
   private final BooleanSupplier hasLease;
   private final String site;
@@ -50,6 +50,7 @@ final class Rebalancer {
 
   Rebalancer(
       EventLoop loop,
+      NodeClock clock,
       GroupRouter router,
       Transport transport,
       MemberTracker tracker,
@@ -59,6 +60,7 @@ final class Rebalancer {
     this.router = router;
     this.transport = transport;
     this.tracker = tracker;
+    this.leaderTargets = new LeaderTargets(clock, tracker);
     this.topology = topology;
     this.hasLease = hasLease;
     this.site = topology.getLocalNode().site();
@@ -84,10 +86,13 @@ final class Rebalancer {
             && nodes.stream().allMatch(node -> reported.hasMember(node) || canJoin(state, node))) {
           movableGroups.add(reported);
         }
-      } else if (needsLeaderTransfer(reported, nodes.getFirst())
-          && transferCount < getTransferLimit(state, nodes.getFirst())) {
-        transferCount++;
-        requestStep(reported.group(), nodes, nodes.getFirst());
+      } else if (reported.group().kind() == GroupKind.PARTITION) {
+        NodeId leader = new NodeId(site, leaderTargets.getLeader(reported.group().index()));
+        if (needsLeaderTransfer(reported, leader)
+            && transferCount < getTransferLimit(state, leader)) {
+          transferCount++;
+          requestStep(reported.group(), nodes, leader);
+        }
       }
     }
     // Moves that have begun come first, so that they keep their turn until they end.
@@ -142,21 +147,20 @@ final class Rebalancer {
   /** The site metadata group moves last, because its transfer ends this controller. */
   void moveLeadersOffEvictedNodes(SiteState state) {
     boolean isTransferring = false;
-    Multiset<String> preferredLeaders = HashMultiset.create();
+    leaderTargets.updatePlan(state);
     for (int index = 0; index < state.getPartitionsCount(); index++) {
-      int spreadIndex = preferredLeaders.add(state.getPartitions(index).getNodes(0), 1);
-      isTransferring |= moveLeaderIfEvicted(state, GroupId.forPartition(index), spreadIndex);
+      isTransferring |= moveLeaderIfEvicted(state, GroupId.forPartition(index));
     }
     if (!isTransferring) {
-      moveLeaderIfEvicted(state, GroupId.SITE_METADATA, 0);
+      moveLeaderIfEvicted(state, GroupId.SITE_METADATA);
     }
   }
 
   /**
-   * Returns whether a transfer was requested. {@code spreadIndex} selects the successor. It is
-   * equal in every tick, so that a stale report causes no second transfer.
+   * Returns whether a transfer was requested. The successor is equal in every tick, so that a stale
+   * report causes no second transfer.
    */
-  private boolean moveLeaderIfEvicted(SiteState state, GroupId group, int spreadIndex) {
+  private boolean moveLeaderIfEvicted(SiteState state, GroupId group) {
     ReportedGroup reported = tracker.findReport(group);
     if (reported == null || !SiteStates.isEvicted(state, reported.reporter().name())) {
       return false;
@@ -170,7 +174,11 @@ final class Rebalancer {
     if (successors.isEmpty() || !reported.matchesPlacement(nodes)) {
       return false;
     }
-    NodeId successor = successors.get(spreadIndex % successors.size());
+    NodeId plannedLeader =
+        group.kind() == GroupKind.PARTITION
+            ? new NodeId(site, leaderTargets.getLeader(group.index()))
+            : successors.getFirst();
+    NodeId successor = successors.contains(plannedLeader) ? plannedLeader : successors.getFirst();
     if (group.kind() == GroupKind.PARTITION && successors.size() > nodes.size() / 2) {
       requestTakeover(reported, successor);
     } else {
@@ -195,8 +203,7 @@ final class Rebalancer {
   }
 
   private boolean needsLeaderTransfer(ReportedGroup reported, NodeId preferredLeader) {
-    return reported.group().kind() == GroupKind.PARTITION
-        && !reported.reporter().equals(preferredLeader)
+    return leaderTargets.needsMove(reported.group().index(), reported.reporter().name())
         && !reported.isLagging(preferredLeader)
         && !tracker.isStarting(preferredLeader.name())
         && tracker.isAvailableFor(preferredLeader.name(), STABLE_UPTIME);

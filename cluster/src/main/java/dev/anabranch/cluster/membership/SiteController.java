@@ -95,6 +95,7 @@ final class SiteController implements GroupLeader {
     this.rebalancer =
         new Rebalancer(
             session.getLoop(),
+            context.clock(),
             context.router(),
             context.transport(),
             tracker,

@@ -9,10 +9,14 @@ import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SlowNode;
 import dev.anabranch.protocol.membership.SlowResource;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * healthy, probation -> evicted    slower than its peers for CONFIRMATION_TIME, within the limit
- * evicted -> probation             like its peers for the recovery time, or too few nodes serve
+ * evicted -> probation             like its peers for the recovery time, too few nodes serve, or a
+ *                                  much slower node needs its place within the limit
  * probation -> healthy             after PROBATION_TIME
  * evicted, probation -> healthy    the node restarts
  * </pre>
@@ -49,7 +54,19 @@ final class SlowNodeDetector {
   /** Evictions stop when one member in this many, or one of a smaller site, does not serve. */
   private static final int MEMBERS_PER_EVICTION = 5;
 
+  /** A node replaces an evicted one after it has been this many times slower for this long. */
+  private static final int MIN_REPLACEMENT_RATIO = 2;
+
+  private static final Duration REPLACEMENT_TIME = Duration.ofSeconds(3);
+
+  /** An eviction this soon after a return shows that the load makes the node slow. */
+  private static final Duration RELAPSE_TIME = Duration.ofMinutes(1);
+
+  /** A cut link ranks above any latency. */
+  private static final long CUT_LINK_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   private final NodeClock clock;
+  private final LeaderWeights leaderWeights;
   private final MemberTracker tracker;
 
   /** Since when the condition of each node's next eviction or recovery has held. */
@@ -57,38 +74,55 @@ final class SlowNodeDetector {
 
   private final Map<String, Long> gapStartNanos = new HashMap<>();
   private final Map<String, Long> probationStartNanos = new HashMap<>();
+  private final Map<String, Long> replacementStartNanos = new HashMap<>();
 
   SlowNodeDetector(NodeClock clock, MemberTracker tracker) {
     this.clock = clock;
     this.tracker = tracker;
+    this.leaderWeights = new LeaderWeights(clock);
   }
 
-  /** Returns {@code state} with the next change of one slow node, or unchanged. */
+  /** Returns {@code state} with the next eviction, return or change of weights, or unchanged. */
   SiteState updateSlowNodes(SiteState state) {
-    for (Member member : state.getMembersList()) {
-      SlowNode current = SiteStates.getSlowNode(state, member.getName());
-      SlowNode next = decideNextState(state, current);
-      if (!next.equals(current)) {
-        conditionStartNanos.remove(member.getName());
-        probationStartNanos.remove(member.getName());
-        return SiteStates.putSlowNode(state, next);
+    List<String> slowestFirst =
+        state.getMembersList().stream()
+            .map(Member::getName)
+            .sorted(Comparator.comparingLong(this::getLatencyMicros).reversed())
+            .toList();
+    for (String name : slowestFirst) {
+      SlowNode current = SiteStates.getSlowNode(state, name);
+      List<SlowNode> changes = decideChanges(state, current);
+      if (!changes.equals(List.of(current))) {
+        replacementStartNanos.clear();
+        SiteState next = state;
+        for (SlowNode changed : changes) {
+          conditionStartNanos.remove(changed.getName());
+          probationStartNanos.remove(changed.getName());
+          next = SiteStates.putSlowNode(next, changed);
+        }
+        return next;
       }
     }
-    return state;
+    Map<String, Long> latencyMicrosByName = new HashMap<>();
+    listServingNames(state).stream()
+        .filter(name -> tracker.findPerformance(name).isPresent())
+        .forEach(name -> latencyMicrosByName.put(name, getLatencyMicros(name)));
+    return leaderWeights.updateWeights(state, latencyMicrosByName);
   }
 
-  private SlowNode decideNextState(SiteState state, SlowNode node) {
+  /** Returns the next entry of {@code node}, and that of the evicted node which it replaces. */
+  private List<SlowNode> decideChanges(SiteState state, SlowNode node) {
     String name = node.getName();
     boolean isEvicted = SiteStates.isEvicted(state, name);
     boolean isOnProbation = !isEvicted && node.getEvictionCount() > 0;
     if (tracker.isStarting(name)
         || hasHeldFor(probationStartNanos, name, isOnProbation, PROBATION_TIME)) {
-      return SlowNode.newBuilder().setName(name).build();
+      return List.of(SlowNode.newBuilder().setName(name).build());
     }
-    return isEvicted ? decideRecovery(state, node) : decideEviction(state, node);
+    return isEvicted ? List.of(decideRecovery(state, node)) : decideEviction(state, node);
   }
 
-  private SlowNode decideEviction(SiteState state, SlowNode node) {
+  private List<SlowNode> decideEviction(SiteState state, SlowNode node) {
     String name = node.getName();
     Optional<PeerComparison> comparison = compareWithPeers(state, name);
     List<String> unreachablePeers = listUnreachablePeers(state, name);
@@ -103,11 +137,20 @@ final class SlowNodeDetector {
     boolean isSlow = resource != SlowResource.SLOW_RESOURCE_NONE;
     if (hasHeldFor(gapStartNanos, name, !isSlow, MAX_CONFIRMATION_GAP)) {
       conditionStartNanos.remove(name);
+      replacementStartNanos.remove(name);
     }
-    if (!isSlow
-        || !hasHeldFor(conditionStartNanos, name, true, CONFIRMATION_TIME)
-        || !canEvict(state, /* hasCutLink= */ !unreachablePeers.isEmpty())) {
-      return node;
+    if (!isSlow || !hasHeldFor(conditionStartNanos, name, true, CONFIRMATION_TIME)) {
+      return List.of(node);
+    }
+    List<SlowNode> changes = new ArrayList<>();
+    if (!canEvict(state, /* hasCutLink= */ !unreachablePeers.isEmpty())) {
+      Optional<SlowNode> replaced = findFasterEvictedNode(state, name);
+      if (!hasHeldFor(replacementStartNanos, name, replaced.isPresent(), REPLACEMENT_TIME)) {
+        return List.of(node);
+      }
+      SlowNode returning = replaced.orElseThrow().toBuilder().clearResource().build();
+      LOG.info("Node {} serves again, because {} is slower", returning.getName(), name);
+      changes.add(returning);
     }
     LOG.warn(
         "Evicting node {} for {}: {}",
@@ -116,10 +159,39 @@ final class SlowNodeDetector {
         unreachablePeers.isEmpty()
             ? comparison.orElseThrow().describeLatencies()
             : "it cannot reach " + unreachablePeers);
-    return node.toBuilder()
-        .setResource(resource)
-        .setEvictionCount(node.getEvictionCount() + 1)
-        .build();
+    boolean isRelapse =
+        node.getEvictionCount() > 0 && !hasHeldFor(probationStartNanos, name, true, RELAPSE_TIME);
+    changes.add(
+        node.toBuilder()
+            .setResource(resource)
+            .setEvictionCount(node.getEvictionCount() + 1)
+            .setRelapseLatencyMicros(isRelapse ? getSeverityMicros(state, name) : 0)
+            .build());
+    return changes;
+  }
+
+  /** Returns the fastest of the evicted nodes that would serve much better than {@code name}. */
+  private Optional<SlowNode> findFasterEvictedNode(SiteState state, String name) {
+    ToLongFunction<SlowNode> getExpectedMicros =
+        node -> Math.max(getSeverityMicros(state, node.getName()), node.getRelapseLatencyMicros());
+    long maxMicros = getSeverityMicros(state, name) / MIN_REPLACEMENT_RATIO;
+    return listActiveNames(state).stream()
+        .filter(other -> SiteStates.isEvicted(state, other) && tracker.isAvailable(other))
+        .filter(other -> tracker.findPerformance(other).isPresent())
+        .map(other -> SiteStates.getSlowNode(state, other))
+        .filter(node -> getExpectedMicros.applyAsLong(node) < maxMicros)
+        .min(Comparator.comparingLong(getExpectedMicros));
+  }
+
+  private long getSeverityMicros(SiteState state, String name) {
+    boolean hasCutLink =
+        !listUnreachablePeers(state, name).isEmpty()
+            || compareWithPeers(state, name).filter(PeerComparison::lacksRemoteLinks).isPresent();
+    return hasCutLink ? CUT_LINK_MICROS : getLatencyMicros(name);
+  }
+
+  private long getLatencyMicros(String name) {
+    return tracker.findPerformance(name).map(PeerComparison::sumLatencyMicros).orElse(0L);
   }
 
   private SlowNode decideRecovery(SiteState state, SlowNode node) {
@@ -176,7 +248,11 @@ final class SlowNodeDetector {
             .filter(peer -> !peer.equals(name))
             .flatMap(peer -> tracker.findPerformance(peer).stream())
             .toList();
-    return peers.size() < MIN_PEER_COUNT
+    // An evicted peer is no reference, but the slower of two serving nodes can replace it.
+    boolean hasEvictedPeer =
+        listActiveNames(state).stream()
+            .anyMatch(peer -> !peer.equals(name) && SiteStates.isEvicted(state, peer));
+    return peers.size() < (hasEvictedPeer ? 1 : MIN_PEER_COUNT)
         ? Optional.empty()
         : tracker.findPerformance(name).map(performance -> new PeerComparison(performance, peers));
   }
