@@ -13,6 +13,9 @@ Four attempts on one machine had not reproduced it, because its reads came from 
 
 **Fix.** `TaskHistoryReads` takes a permit before the start, so the wait is in the backlog. A search shares the read in progress, and the check of a held task reads nothing.
 A held task gets an idle poll before any hint does; it used to wait for a new poll, and failed after a second. Signals and updates that would add a read are refused once tasks have waited 2 s. Three gauges show the queues.
+Every history read fails with `UNAVAILABLE` once it has waited 4 s, before its caller gives up. 5,000 history calls used to keep the slow disk busy long after their deadline.
+
+A review of the first version found that the tasks of a vanished worker each held a permit for 500 ms in turn, which delayed other queues on an idle disk. One unused permit now ends the wait of all tasks of its queue.
 
 | 800 tasks on a disk that reads 25 histories per second, which takes 32 s | Polls | Time, s | Store reads |
 | --- | --- | --- | --- |

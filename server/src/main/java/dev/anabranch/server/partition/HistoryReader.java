@@ -398,7 +398,7 @@ public final class HistoryReader {
   }
 
   private <T> CompletableFuture<T> readRows(WorkflowKey key, Function<WorkflowRows, T> query) {
-    return limiter.runRead(() -> store.readRows(key, query));
+    return limiter.runReadOrTimeOut(() -> store.readRows(key, query));
   }
 
   private static HistoryPage createPage(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.SimulatedNode;
 import dev.anabranch.simulator.worker.SimulatedWorker;
 import dev.anabranch.simulator.worker.Step;
@@ -27,8 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Workflow tasks need history reads faster than the disk can serve them. */
 final class SlowHistoryReadTest extends MemoryFixture {
   private static final int WORKFLOW_COUNT = 800;
+  private static final String WAITING_TASKS = "anabranch.partition.task.reads.waiting";
   private static final Duration READ_LATENCY = Duration.ofMillis(60);
 
+  private int readCount;
   private final SimulatedNode node = east.getNodes().getFirst();
   private final Payloads script =
       scenario.getScripts().registerScript(List.of(new Step.AwaitSignal("go")));
@@ -62,7 +65,7 @@ final class SlowHistoryReadTest extends MemoryFixture {
         () -> countClosedRuns() == WORKFLOW_COUNT);
 
     assertThat(countClosedRuns()).isEqualTo(WORKFLOW_COUNT);
-    assertThat(node.getGaugeValue("anabranch.partition.task.reads.waiting")).isZero();
+    assertThat(node.getGaugeValue(WAITING_TASKS)).isZero();
     scenario.healFaults();
     assertThat(listEventTypes())
         .doesNotContain(
@@ -88,9 +91,47 @@ final class SlowHistoryReadTest extends MemoryFixture {
     assertThat(ApiException.fromFailure(signal.exceptionNow()).getCode())
         .isEqualTo(Code.RESOURCE_EXHAUSTED);
     assertThat(start).isCompleted();
-    assertThat(node.getGaugeValue("anabranch.partition.task.reads.waiting")).isPositive();
+    assertThat(node.getGaugeValue(WAITING_TASKS)).isPositive();
     scenario.waitUntil("the backlog's end", () -> countClosedRuns() == WORKFLOW_COUNT);
     awaitResults(sendSignals(0, 1));
+  }
+
+  @Test
+  void tasksOfAVanishedWorkerReturnTheirPermitsAtOnce() {
+    awaitResults(sendSignals(0, WORKFLOW_COUNT));
+    slowDownReads();
+    SimulatedWorker worker = startWorker(16);
+    scenario.waitUntil("a queue for permits", () -> node.getGaugeValue(WAITING_TASKS) > 500);
+
+    worker.kill();
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(node.getGaugeValue(WAITING_TASKS)).isZero();
+    startWorker(16);
+    scenario.waitUntil("the backlog's end", () -> countClosedRuns() == WORKFLOW_COUNT);
+  }
+
+  @Test
+  void historyCallsLeaveNoReadsBehindAfterTheirDeadline() {
+    slowDownReads();
+    var calls =
+        sendCalls(
+            5_000,
+            WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+            requests
+                .createHistoryRequest(RequestFactory.createExecution(getWorkflowId(0), ""))
+                .toBuilder()
+                .setMaximumPageSize(1)
+                .build());
+    scenario.waitUntil("all replies", () -> calls.stream().allMatch(CompletableFuture::isDone));
+    scenario.runFor(Duration.ofSeconds(6));
+    readCount = 0;
+
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(readCount).isLessThan(50);
+    assertThat(node.getGaugeValue("anabranch.partition.history.reads.waiting")).isZero();
   }
 
   /** A simulated node has three background threads, and a history takes two reads. */
@@ -113,6 +154,7 @@ final class SlowHistoryReadTest extends MemoryFixture {
 
   private void slowDownReads() {
     node.getMachine().getDisk().setReadLatency(READ_LATENCY);
+    node.getMachine().getDisk().setReadListener(_ -> readCount++);
   }
 
   private SimulatedWorker startWorker(int pollCount) {

@@ -23,6 +23,7 @@ import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,13 +57,16 @@ final class TaskHistoryReads {
   private final NodeClock clock;
   private final EventLoop loop;
   private final MemoryBudget nodePermits;
+  private final UnusedPermits unusedPermits;
 
   /** Oldest first. The backlog's windows bound their number. */
   private final SequencedMap<WorkflowKey, WaitingTask> waitingTasks = new LinkedHashMap<>();
 
   private final Map<ByteString, CompletableFuture<HistoryPage>> readsByTaskToken = new HashMap<>();
 
-  TaskHistoryReads(Partition partition, Matcher matcher, NodeClock clock) {
+  TaskHistoryReads(
+      Partition partition, Matcher matcher, NodeClock clock, UnusedPermits unusedPermits) {
+    this.unusedPermits = unusedPermits;
     this.partition = partition;
     this.matcher = matcher;
     this.clock = clock;
@@ -187,10 +191,17 @@ final class TaskHistoryReads {
       return;
     }
     matcher.offerTask(QueueKey.fromProto(task.poller.getQueue()), task.hint);
+    QueueKey queue = QueueKey.forWorkflowTasks(key.namespaceId(), task.hint.getNormalQueue());
+    if (unusedPermits.hasExpiredSince(queue, task.arrivalNanos)) {
+      waitingTasks.remove(key);
+      task.permit.releaseBytes();
+      return;
+    }
     loop.schedule(
         GRANT_TIMEOUT,
         () -> {
           if (waitingTasks.remove(key, task)) {
+            unusedPermits.recordExpiry(queue, clock.getMonotonicNanos());
             task.permit.releaseBytes();
           }
         });
@@ -209,6 +220,31 @@ final class TaskHistoryReads {
 
   private static long getFirstEventId(RunState run, boolean isSticky) {
     return isSticky ? run.getPreviousStartedEventId() + 1 : 1;
+  }
+
+  /**
+   * When a task of each queue last left its permit unused, on any partition of the node. The tasks
+   * that were waiting by then wait for workers, and must not hold permits in turn. Thread-safe.
+   */
+  static final class UnusedPermits {
+    /** Queues share entries by hash, which bounds the memory and needs no removal. */
+    private final long[] expiryNanos = new long[1024];
+
+    UnusedPermits(long nowNanos) {
+      Arrays.fill(expiryNanos, nowNanos);
+    }
+
+    synchronized void recordExpiry(QueueKey queue, long nowNanos) {
+      expiryNanos[getIndex(queue)] = nowNanos;
+    }
+
+    synchronized boolean hasExpiredSince(QueueKey queue, long startNanos) {
+      return expiryNanos[getIndex(queue)] - startNanos > 0;
+    }
+
+    private int getIndex(QueueKey queue) {
+      return Math.floorMod(queue.hashCode(), expiryNanos.length);
+    }
   }
 
   private static final class WaitingTask {

@@ -67,6 +67,7 @@ public final class WorkflowEndpoint {
     runtime
         .getMeterRegistry()
         .gauge("anabranch.multisite.waiting.partitions", waitingPartitionCount);
+    var unusedPermits = new TaskHistoryReads.UnusedPermits(clock.getMonotonicNanos());
     endpoint =
         partitionHost.attachService(
             partition ->
@@ -78,7 +79,8 @@ public final class WorkflowEndpoint {
                     runtime,
                     ancestors,
                     topology,
-                    waitingPartitionCount));
+                    waitingPartitionCount,
+                    unusedPermits));
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);

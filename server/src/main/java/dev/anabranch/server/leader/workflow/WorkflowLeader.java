@@ -36,7 +36,8 @@ record WorkflowLeader(
       NodeRuntime runtime,
       AncestorClient ancestors,
       Topology topology,
-      AtomicInteger waitingPartitionCount) {
+      AtomicInteger waitingPartitionCount,
+      TaskHistoryReads.UnusedPermits unusedPermits) {
     TaskBacklog backlog =
         new TaskBacklog(
             matcher,
@@ -49,7 +50,8 @@ record WorkflowLeader(
     QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());
     MultiSiteDispatcher dispatcher =
         new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);
-    TaskHistoryReads historyReads = new TaskHistoryReads(partition, matcher, runtime.getClock());
+    TaskHistoryReads historyReads =
+        new TaskHistoryReads(partition, matcher, runtime.getClock(), unusedPermits);
     TaskStarter taskStarter =
         new TaskStarter(
             partition,

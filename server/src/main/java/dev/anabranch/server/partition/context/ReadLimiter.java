@@ -1,9 +1,13 @@
 package dev.anabranch.server.partition.context;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.partition.store.Failures;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,9 @@ import java.util.function.Supplier;
 public final class ReadLimiter {
   /** What a read reserves before its size is known. */
   public static final long ESTIMATED_READ_BYTES = 1 << 20;
+
+  /** A node stops waiting for its forwarded call after 6 s. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(4);
 
   private final LeaderSession session;
   private final MemoryBudget nodeBudget;
@@ -42,10 +49,32 @@ public final class ReadLimiter {
     return result.whenComplete((_, _) -> reservation.releaseBytes());
   }
 
+  /** Like {@link #runRead}, but fails with {@code UNAVAILABLE} before its caller has given up. */
+  public <T> CompletableFuture<T> runReadOrTimeOut(Supplier<CompletableFuture<T>> read) {
+    if (!session.isOpen()) {
+      return CompletableFuture.failedFuture(Failures.createSessionClosedError());
+    }
+    MemoryBudget.Reservation reservation = nodeBudget.reserveBytes(ESTIMATED_READ_BYTES);
+    CompletableFuture<Boolean> grant = awaitGrant(reservation);
+    if (!grant.isDone()) {
+      ScheduledTask timeout = session.getLoop().schedule(MAX_WAIT, () -> failWait(grant));
+      Futures.handleOutcome(grant, (_, _) -> timeout.cancel());
+    }
+    return grant.thenCompose(_ -> read.get()).whenComplete((_, _) -> reservation.releaseBytes());
+  }
+
   public void close() {
     List.copyOf(waitingReads.values())
         .forEach(read -> read.completeExceptionally(Failures.createSessionClosedError()));
     waitingReads.clear();
+  }
+
+  private static void failWait(CompletableFuture<Boolean> grant) {
+    grant.completeExceptionally(
+        new ApiException(
+            Code.UNAVAILABLE,
+            "The read waited %d ms for earlier reads of this node."
+                .formatted(MAX_WAIT.toMillis())));
   }
 
   private CompletableFuture<Boolean> awaitGrant(MemoryBudget.Reservation reservation) {
