@@ -1,5 +1,8 @@
 package dev.anabranch.cli.admin;
 
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import com.google.protobuf.util.Timestamps;
+import com.google.protobuf.Timestamp;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.cli.AddressOptions;
 import dev.anabranch.cli.OutputOptions;
@@ -118,6 +121,7 @@ abstract class PauseCommand implements Callable<Integer> {
         isPause
             ? WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
             : WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
+    Timestamp cutoff = readNewestStartTime(stub, target.query);
     int runCount = 0;
     List<Failure> failures = new ArrayList<>();
     do {
@@ -126,6 +130,11 @@ abstract class PauseCommand implements Callable<Integer> {
       List<WorkflowExecution> runs =
           page.getExecutionsList().stream()
               .filter(run -> run.getStatus() == sourceStatus)
+              .gather(
+                  Gatherers.mapConcurrent(
+                      CONCURRENT_CALL_COUNT,
+                      run -> Optional.of(run).filter(_ -> hasChainBegunBy(stub, run, cutoff))))
+              .flatMap(Optional::stream)
               .map(WorkflowExecutionInfo::getExecution)
               .toList();
       runs.stream()
@@ -138,9 +147,56 @@ abstract class PauseCommand implements Callable<Integer> {
     return new Result(runCount - failures.size(), failures);
   }
 
+  private Timestamp readNewestStartTime(WorkflowServiceBlockingStub stub, String query) {
+    var request =
+        ListWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(namespace.getName())
+            .setQuery(removeOrder(query) + " ORDER BY StartTime DESC")
+            .setPageSize(1);
+    while (true) {
+      var page =
+          stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listWorkflowExecutions(request.build());
+      if (page.getExecutionsCount() > 0) {
+        return page.getExecutions(0).getStartTime();
+      }
+      if (page.getNextPageToken().isEmpty()) {
+        return Timestamps.EPOCH;
+      }
+      request.setNextPageToken(page.getNextPageToken());
+    }
+  }
+
+  /** Later workflows are omitted, because they can start faster than they are changed. */
+  private boolean hasChainBegunBy(
+      WorkflowServiceBlockingStub stub, WorkflowExecutionInfo run, Timestamp cutoff) {
+    if (Timestamps.compare(run.getStartTime(), cutoff) <= 0) {
+      return true;
+    }
+    if (run.getFirstRunId().equals(run.getExecution().getRunId())) {
+      return false;
+    }
+    var request =
+        DescribeWorkflowExecutionRequest.newBuilder()
+            .setNamespace(namespace.getName())
+            .setExecution(run.getExecution().toBuilder().setRunId(run.getFirstRunId()))
+            .build();
+    try {
+      var firstRun =
+          stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).describeWorkflowExecution(request);
+      return Timestamps.compare(firstRun.getWorkflowExecutionInfo().getStartTime(), cutoff) <= 0;
+    } catch (StatusRuntimeException e) {
+      // Retention has deleted the first run, or its age is unknown.
+      return true;
+    }
+  }
+
   /** In this order, a run that continues as new has its successor on a later page. */
   static String orderByStartTime(String query) {
-    return QUERY_END.matcher(query).replaceFirst("") + " ORDER BY StartTime ASC";
+    return removeOrder(query) + " ORDER BY StartTime ASC";
+  }
+
+  private static String removeOrder(String query) {
+    return QUERY_END.matcher(query).replaceFirst("");
   }
 
   private Optional<Failure> tryChangeRun(WorkflowServiceBlockingStub stub, WorkflowExecution run) {
