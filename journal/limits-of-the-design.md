@@ -41,6 +41,7 @@ The request is the same whether the winner's attempt or a lost one sends it.
 | Compare the report's identity with the attempt's worker | The reporter is normally another process |
 | Guard every ID whose stored losing attempt has another plain input | It catches `step-3`, but only after the tail has arrived. It also refuses the only report of `customs-filing-4711` if the input has a timestamp, so that step times out and runs again. Business IDs would stop being a remedy |
 | Refuse every report by ID for an activity that is newer than an open lag window | Exact until the tail arrives, but no such activity completes while a site is down. Afterwards the previous row applies |
+| Treat an ID that ends in a small number as generated, like an SDK's counter | `step-3` would be refused, but not `step-c` or `step-1003`, and the business ID `leg-2` would wait for the old site. It only moves the boundary |
 
 The argument stands. The server can detect the ambiguity, and cannot resolve it.
 Tests: `ActivityIdConflictTest.resultCompletesNoOtherStepIfTheApplicationCountsItsSteps` and `lostAttemptCompletesNoOtherStepByTokenOrBusinessId`.
@@ -55,6 +56,24 @@ An equal report is a repeat, or belongs to the next activity with that ID.
 | Do so only if the report names a closed run | Sound, since no next activity can follow, so the argument is too wide here. But a retry usually finds the run open, so callers must handle `NOT_FOUND` anyway. It costs a scan of the run, and differs from Temporal. Not built |
 
 The argument stands for open runs. Tests: `RetriedActivityReportTest.repeatedResultByIdIsNotFoundAndStaysSaved` and `repeatedResultByIdCompletesNoOtherActivity`.
+
+## An SDK repeats a termination
+
+A termination, a deletion and an activity operation have no request ID. The node's own repetitions [have a call ID](bugs/leads-3-repeated-call.md). An SDK's retry has the bytes of a second call.
+
+| The second call finds | If it is a retry, it needs | If it is a new call, it needs |
+| --- | --- | --- |
+| A later open run | No effect | That run's termination. A supervisor that restarts a workflow sends the same reason each time |
+| The run that an equal call has terminated | OK | `NOT_FOUND`. Two threads of one process share an identity, and the one whose termination succeeds can be the one that refunds |
+
+| Attempt | Why it fails |
+| --- | --- |
+| Acknowledge a termination that equals the one which closed the named run | It changes one condition in `ExecutionHandlers.terminateWorkflow`. But both threads then succeed, without any fault and unlike on Temporal. The wrong `NOT_FOUND` needs a lost response, and still says that the run is closed |
+| Do so only for a call with Go's `x-retry-attempt` header | The second thread's first attempt can have failed before it arrived. Python sends no such header |
+| Spare a run that started after the call's first attempt | No field has that attempt's time. The timeout of a gRPC call is relative |
+| Answer `UNAVAILABLE` instead of `NOT_FOUND` | It claims nothing, but no repetition would ever get an answer |
+
+The argument stands. Tests: `RetriedTerminationTest.retrySparesALaterRun` and `onlyOneOfTwoEqualTerminationsSucceeds`.
 
 ## A signal is repeated under a new request ID
 
@@ -71,6 +90,11 @@ The argument stands. Tests: `LagWindowRefusalTest.repeatedSignalIsDeliveredOnceP
 
 The argument was that a delayed attempt equals a new call, because a gRPC timeout is relative. That holds only behind a proxy: on a direct connection,
 [a ping](refusals-after-retries.md#an-attempt-that-arrives-after-the-refusal) tells them apart.
+
+| Attempt behind a proxy | Why it fails |
+| --- | --- |
+| Let a refusal bar its request ID for good | A sender whose request ID is a business ID gets `NOT_FOUND` before the start, and sends the signal again after it. That signal could never be delivered. A termination has no ID to bar |
+| Answer a matching attempt with `UNAVAILABLE` once, so that only a live client repeats it | A proxy can hold two abandoned attempts, or repeat one itself. Each further round only asks for one more |
 
 ## Former members return on disk copies, with one site
 
