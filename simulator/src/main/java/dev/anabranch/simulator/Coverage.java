@@ -123,6 +123,19 @@ public final class Coverage {
         winners,
         record ->
             record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_DISCARDED);
+    countRecords(
+        "history.unpauses",
+        winners,
+        record -> record.getEvent().hasWorkflowExecutionUnpausedEventAttributes());
+    addCount(
+        "history.late-signals-delivered",
+        tree.getTransitions().stream()
+            .filter(
+                transition ->
+                    transition.getRecords().stream()
+                        .anyMatch(
+                            record -> record.getInput().getOriginId().equals(transition.getId())))
+            .count());
     countRecords("history.inputs", winners, TransitionRecord::hasInput);
     countRecords("history.inputs-reinjected", winners, record -> record.getInput().hasOriginId());
     countRecords(

@@ -138,6 +138,7 @@ public final class RandomSimulation {
     }
     if (options.seed() % 7 < CONTROL_SEEDS_PER_SEVEN) {
       new ControlLoad(scenario, workloads.getFirst()).start();
+      new OperatorLoad(scenario, workloads.getFirst()).start();
     }
     if (reclaimsTombstones) {
       faults.disableLargeClockShifts();

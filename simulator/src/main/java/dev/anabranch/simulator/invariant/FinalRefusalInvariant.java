@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Lists;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.simulator.client.CallRecord;
 import dev.anabranch.simulator.ledger.StoredTransition;
@@ -11,14 +12,24 @@ import dev.anabranch.simulator.ledger.WorkflowTree;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A request whose last attempt was refused for good has no effect on the winning branch. */
 final class FinalRefusalInvariant implements Invariant {
   private final WriteLog writes;
+  private final Set<String> inputIdsOfDeliveryCalls = new HashSet<>();
 
   FinalRefusalInvariant(WriteLog writes) {
     this.writes = writes;
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.request() instanceof DeliverLateSignalRequest delivery) {
+      inputIdsOfDeliveryCalls.add(delivery.getInputId());
+    }
   }
 
   @Override
@@ -60,7 +71,9 @@ final class FinalRefusalInvariant implements Invariant {
     }
     for (StoredTransition effect : effects) {
       verify(
-          !tree.getWinningTip().descendsFrom(effect) || isForgotten(write, effect, refusal),
+          !tree.getWinningTip().descendsFrom(effect)
+              || isForgotten(write, effect, refusal)
+              || isLaterDelivery(effect, refusal),
           "%s applies the refused %s, whose attempts were %s",
           effect,
           write,
@@ -80,6 +93,15 @@ final class FinalRefusalInvariant implements Invariant {
             && isRefusal(attempts.getLast())
             && (lastError == null || !lastError.hasDetail(NamespaceNotActiveFailure.class))
             && writes.listSuccessfulAttempts(write).stream().allMatch(WriteLog::isRejection));
+  }
+
+  /** The stranded attempt of a refused signal is late, and an operator can deliver it. */
+  private boolean isLaterDelivery(StoredTransition effect, CallRecord refusal) {
+    return effect.getCommitNanos() > refusal.endNanos()
+        && effect.getRecords().stream()
+            .map(TransitionRecord::getInput)
+            .filter(input -> input.getOriginId().equals(effect.getId()))
+            .anyMatch(input -> inputIdsOfDeliveryCalls.contains(input.getInputId()));
   }
 
   private static boolean isLaterCall(StoredTransition effect, CallRecord refusal) {

@@ -48,6 +48,7 @@ final class RandomSimulationTest {
           "history.steps-salvaged",
           "history.trees-reclaimed",
           "history.update-arguments-purged",
+          "history.unpauses",
           "history.updates",
           "server.cache-misses",
           "server.checkpoints",
