@@ -1,9 +1,8 @@
 package dev.anabranch.cli.admin;
 
-import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
-import com.google.protobuf.util.Timestamps;
-import com.google.protobuf.Timestamp;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cli.AddressOptions;
 import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.cli.TextTable;
@@ -12,6 +11,7 @@ import io.grpc.StatusRuntimeException;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionRequest;

@@ -1,8 +1,8 @@
 package dev.anabranch.systemtest.control;
 
-import com.google.rpc.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.rpc.Code;
 import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;

@@ -3,17 +3,18 @@ package dev.anabranch.systemtest.steps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.anabranch.protocol.namespace.SettingsUpdate;
 
 /** Retention deletes a workflow whose step ran on two branches. */
 class ExpiredRepetitionTest extends PaymentFixture {
   ExpiredRepetitionTest() {
-    super(OPTIONS.withSettings(SettingsUpdate.newBuilder().setRetention(Durations.fromSeconds(10))));
+    super(
+        OPTIONS.withSettings(SettingsUpdate.newBuilder().setRetention(Durations.fromSeconds(10))));
   }
 
   @BeforeEach
