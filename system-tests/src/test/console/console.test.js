@@ -38,6 +38,14 @@ function signalNodes(namePattern, signal) {
   );
 }
 
+function changeResponses(urlPattern, changeJson) {
+  return page.route(urlPattern, async (route) => {
+    const json = await (await route.fetch()).json();
+    changeJson(json);
+    await route.fulfill({ json });
+  });
+}
+
 function callCentral(method, data) {
   return page.request.post(`${CONSOLE_URL}api/central/${method}`, {
     data: { namespace: "default", ...data },
@@ -225,6 +233,21 @@ test("refreshes the rollbacks, and keeps the keyboard focus", async () => {
   assert.equal(await page.evaluate(() => document.activeElement.textContent), "shipment-4711");
 });
 
+test("keeps the typed text while the rollbacks refresh, and says that only whole IDs match", async () => {
+  await page.getByText("later-rollback").waitFor({ state: "detached" });
+  await page.getByLabel("Workflow ID").fill("shipment-47");
+  await changeResponses(/ListRollbacks/, (json) =>
+    json.rollbacks.unshift({ ...json.rollbacks[0], workflowId: "later-rollback" }),
+  );
+
+  await page.getByText("later-rollback").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  assert.equal(await page.getByLabel("Workflow ID").inputValue(), "shipment-47");
+  await page.keyboard.press("Enter");
+  await page.getByText('with exactly the ID "shipment-47"').waitFor();
+  await openPage("Rollbacks");
+});
+
 test("draws the winning and the losing branch, and marks the re-injected signal", async () => {
   await openPage("shipment-4711");
 
@@ -391,6 +414,52 @@ test("keeps the whitespace of an ID and of a payload that is not JSON", async ()
 
   assert.equal(formattedText, `{\n  "input": ${text}\n}`);
   assert.equal(await page.locator("h1").innerText(), "two  spaces");
+});
+
+test("shows an unknown namespace of the URL in its selector, with an error", async () => {
+  await page.goto(`${CONSOLE_URL}#rollbacks?site=east&namespace=absent`);
+
+  await page.locator("#error", { hasText: "absent" }).waitFor();
+  assert.equal(await page.getByLabel("Namespace").inputValue(), "absent");
+  await page.goto(`${CONSOLE_URL}#sites?site=east`);
+  await page.getByRole("heading", { name: "east active" }).waitFor();
+});
+
+test("shows the events that a standby has and a peer lacks only when they are overdue", async () => {
+  const lag = { site: "east", eventCount: "7", reachable: true };
+  await changeResponses(/central\/DescribeNamespace/, (json) => {
+    json.lags = [
+      { ...lag, ageMillis: "1500" },
+      { ...lag, site: "west", ageMillis: "60000" },
+    ];
+  });
+
+  const card = page.locator(".card", { hasText: "central standby" });
+  await card.getByText("Stored here, not yet at west").waitFor();
+  assert.doesNotMatch(await card.innerText(), /not yet at east/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("marks a drained site that is stopped, and offers no target that would be refused", async () => {
+  await page.route(/west\/DescribeNamespace/, (route) => route.fulfill({ status: 503, body: "" }));
+  await changeResponses(/east\/DescribeNamespace/, (json) => {
+    json.drainedSites = ["west"];
+    json.lags.forEach((lag) => Object.assign(lag, { reachable: false }));
+  });
+
+  await page.getByRole("heading", { name: "west unreachable from here drained" }).waitFor();
+  await openPage("Namespaces");
+  await page.getByRole("button", { name: "Fail over…" }).click();
+  for (const [site, note] of [
+    ["west", "west is drained"],
+    ["central", "east cannot reach central"],
+  ]) {
+    await page.getByRole("dialog").getByRole("combobox").first().selectOption(site);
+    await page.locator(".risk.bad", { hasText: note }).waitFor();
+    assert.ok(await page.getByRole("button", { name: "Fail over", exact: true }).isDisabled());
+  }
+  await page.getByRole("button", { name: "Close" }).click();
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("shows the other sites while one is silent, which it does not call failed", async () => {

@@ -2,15 +2,12 @@ package dev.anabranch.server.config;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
-import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /** Reads and writes the YAML configuration file of a node. */
 public final class ConfigFile {
@@ -25,8 +22,8 @@ public final class ConfigFile {
    * @throws ConfigException naming the file, line and key of the first problem
    */
   public static NodeConfig readConfig(Path file, Map<String, String> environment) {
-    try (InputStream input = Files.newInputStream(file)) {
-      ConfigTree tree = YamlCodec.parseYaml(new UnicodeReader(input), file.toString());
+    try {
+      ConfigTree tree = YamlCodec.parseYaml(Files.readAllBytes(file), file.toString());
       return bindConfig(
           EnvironmentOverrides.applyOverrides(tree, environment),
           file.toAbsolutePath().resolveSibling(""));
@@ -67,7 +64,7 @@ public final class ConfigFile {
       String text =
           Resources.toString(
               Resources.getResource(ConfigFile.class, "defaults.yaml"), StandardCharsets.UTF_8);
-      return YamlCodec.parseYaml(new StringReader(text), "defaults.yaml");
+      return YamlCodec.parseYaml(text, "defaults.yaml");
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read defaults.yaml from the class path", e);
     }

@@ -1,6 +1,5 @@
 package dev.anabranch.server.config;
 
-import java.io.StringReader;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +30,7 @@ final class EnvironmentOverrides {
       } else if (text != null) {
         ConfigTree value =
             component.getType() == List.class
-                ? YamlCodec.parseYaml(new StringReader(text), variable)
+                ? YamlCodec.parseYaml(text, variable)
                 : new ConfigTree.Scalar(text, variable);
         result = result.mergeWith(ConfigTree.createPath(keyPath, value, tree.origin()));
       }

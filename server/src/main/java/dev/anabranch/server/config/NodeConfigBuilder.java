@@ -1,7 +1,6 @@
 package dev.anabranch.server.config;
 
 import dev.anabranch.cluster.transport.NodeId;
-import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +25,7 @@ public final class NodeConfigBuilder {
    * a file, or has the type of the key's record component.
    */
   public NodeConfigBuilder setValue(String keyPath, Object value) {
-    ConfigTree valueTree =
-        YamlCodec.parseYaml(new StringReader(YamlCodec.formatYaml(value)), ORIGIN);
+    ConfigTree valueTree = YamlCodec.parseYaml(YamlCodec.formatYaml(value), ORIGIN);
     tree = tree.mergeWith(ConfigTree.createPath(keyPath, valueTree, ORIGIN));
     return this;
   }

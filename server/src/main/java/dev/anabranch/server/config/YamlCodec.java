@@ -1,5 +1,8 @@
 package dev.anabranch.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
@@ -17,7 +20,6 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
-import java.io.Reader;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,20 +40,20 @@ import org.yaml.snakeyaml.nodes.Tag;
 /** Parses YAML into a {@link ConfigTree} with line numbers, and formats records as YAML. */
 final class YamlCodec {
   private static final int MAX_DEPTH = 16;
-  private static final Pattern SEPARATING_SPACES = Pattern.compile("(?m)(?<=^|[:,-])\\p{Zs}+");
+  private static final Pattern SEPARATING_SPACES =
+      Pattern.compile("(?m)^\\p{Zs}+|(?<=[:,-])\\h+|\\h+(?=$|#)");
+  private static final char REPLACEMENT_CHARACTER = 0xfffd;
   private static final ObjectMapper MAPPER = createMapper();
 
   private YamlCodec() {}
 
-  static ConfigTree parseYaml(Reader reader, String sourceName) {
-    try {
-      return parseText(reader.readAllAsString(), sourceName);
-    } catch (IOException | YAMLException e) {
-      throw new ConfigException(sourceName + ": not YAML in UTF-8: " + e.getMessage(), e);
-    }
+  /** Bytes of another encoding than UTF-8 or UTF-16 are refused only outside comments. */
+  static ConfigTree parseYaml(byte[] bytes, String sourceName) {
+    boolean hasUtf16Mark = bytes.length > 0 && (bytes[0] == (byte) 0xfe || bytes[0] == (byte) 0xff);
+    return parseYaml(new String(bytes, hasUtf16Mark ? UTF_16 : UTF_8), sourceName);
   }
 
-  private static ConfigTree parseText(String text, String sourceName) {
+  static ConfigTree parseYaml(String text, String sourceName) {
     try {
       Node root = new Yaml().compose(new StringReader(normalizeSpaces(text)));
       return root == null
@@ -62,10 +64,12 @@ final class YamlCodec {
       String context = e.getContext() == null ? "" : e.getContext() + ", ";
       throw new ConfigException(
           "%s:%d: invalid YAML: %s%s".formatted(sourceName, line, context, e.getProblem()), e);
+    } catch (YAMLException e) {
+      throw new ConfigException(sourceName + ": not YAML in UTF-8: " + e.getMessage(), e);
     }
   }
 
-  /** Text that is copied from a web page can have no-break spaces where YAML needs spaces. */
+  /** Text that is copied from a web page can have no-break spaces or tabs around its values. */
   private static String normalizeSpaces(String text) {
     return SEPARATING_SPACES
         .matcher(text)
@@ -110,6 +114,8 @@ final class YamlCodec {
                           convertNode(item, sourceName, formatOrigin(item, sourceName), depth + 1))
                   .toList(),
               origin);
+      case ScalarNode scalar when scalar.getValue().indexOf(REPLACEMENT_CHARACTER) >= 0 ->
+          throw new ConfigException(origin + ": the value is not UTF-8; save the file as UTF-8");
       case ScalarNode scalar when !scalar.getTag().equals(Tag.NULL) ->
           new ConfigTree.Scalar(scalar.getValue(), origin);
       default -> new ConfigTree.Empty(origin);

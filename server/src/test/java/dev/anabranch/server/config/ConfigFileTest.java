@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.transport.NodeId;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -165,6 +166,33 @@ final class ConfigFileTest {
   void readsNoBreakSpacesAsSeparators() throws IOException {
     assertThat(readConfig(MINIMAL_CONFIG.replace(' ', (char) 0xa0), Map.of()))
         .isEqualTo(readConfig(MINIMAL_CONFIG, Map.of()));
+  }
+
+  @Test
+  void ignoresTabsAndNoBreakSpacesAroundValues() throws IOException {
+    String text = MINIMAL_CONFIG.replace(": ", ":\t").replace("\n", (char) 0xa0 + "\r\n");
+
+    assertThat(readConfig(text, Map.of())).isEqualTo(readConfig(MINIMAL_CONFIG, Map.of()));
+  }
+
+  @Test
+  void readsUtf8WithAByteOrderMark() throws IOException {
+    assertThat(readConfig((char) 0xfeff + MINIMAL_CONFIG, Map.of()))
+        .isEqualTo(readConfig(MINIMAL_CONFIG, Map.of()));
+  }
+
+  @Test
+  void refusesWindows1252OnlyInAValueAndNamesItsLine() throws IOException {
+    Path file = directory.resolve("windows.yaml");
+    Charset charset = Charset.forName("windows-1252");
+    Files.writeString(file, "# Zürich\n" + MINIMAL_CONFIG, charset);
+    assertThat(ConfigFile.readConfig(file, Map.of()))
+        .isEqualTo(readConfig(MINIMAL_CONFIG, Map.of()));
+
+    Files.writeString(file, "# Zürich\ndata-directory: /srv/zürich\n", charset);
+
+    assertThatThrownBy(() -> ConfigFile.readConfig(file, Map.of()))
+        .hasMessageContaining("windows.yaml:2: the value is not UTF-8");
   }
 
   @Test

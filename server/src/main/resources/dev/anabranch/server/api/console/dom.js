@@ -66,7 +66,10 @@ export function createTable(headers, rows) {
  * @param {(value: string) => void} handleChange
  */
 export function createSelector(label, options, selected, handleChange) {
-  const choices = options.map((option) => new Option(option, option, false, option === selected));
+  // A URL can select a value that does not exist. Its page then reports that.
+  const choices = [...new Set([...options, selected])].map(
+    (option) => new Option(option, option, false, option === selected),
+  );
   const select = createElement(
     "select",
     { onchange: () => handleChange(select.value) },

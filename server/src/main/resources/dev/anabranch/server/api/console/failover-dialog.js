@@ -1,7 +1,7 @@
 import { callSite, captureFailure } from "./api.js";
 import { createElement, createHeading, createSelector } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
-import { findNewestRecord, SiteMonitor } from "./site-status.js";
+import { findNewestRecord, isDrained, SiteMonitor } from "./site-status.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
 const NO_TARGET_TEXT = "Choose a target site.";
@@ -34,12 +34,16 @@ export async function openFailoverDialog(view, record, notice = "") {
     Object.assign(request, change);
     const activeStatus = reports.find((report) => report.site === record.activeSite)?.status;
     const target = reports.find((report) => report.site === request.targetSite);
+    const isTargetDrained = isDrained(reports, request.targetSite);
     /** @type {[Tone, string]} */
     let assessment = ["muted", "Asking the sites…"];
     if (request.targetSite === "") {
       assessment = ["muted", NO_TARGET_TEXT];
     } else if (target?.unknownReason) {
       assessment = ["muted", target.unknownReason];
+    } else if (isTargetDrained) {
+      const remedy = `Run "anabranch site undrain ${request.targetSite}" first.`;
+      assessment = ["bad", `${request.targetSite} is drained. ${remedy}`];
     } else if (target?.defect) {
       assessment = ["bad", `${target.site}: ${target.defect.label}. ${target.defect.reason}`];
     } else if (activeStatus && target?.status) {
@@ -48,7 +52,7 @@ export async function openFailoverDialog(view, record, notice = "") {
     const [tone, text] = assessment;
     Object.assign(risk, { className: `risk ${tone}`, textContent: text });
     confirmButton.disabled =
-      isSubmitting || tone === "muted" || (target?.defect !== undefined && !request.force);
+      isSubmitting || tone === "muted" || isTargetDrained || (tone === "bad" && !request.force);
     for (const selector of dialog.querySelectorAll("select")) {
       selector.disabled = isSubmitting;
     }
@@ -140,6 +144,9 @@ function describeRisk({ activeSite, failoverVersion }, status, { targetSite, for
     return force
       ? ["bad", `${cause} The events that ${targetSite} lacks can roll back. ${consequence}`]
       : ["warning", `${cause} A graceful failover needs it, and aborts without it.`];
+  }
+  if (!lag.reachable && !force) {
+    return ["bad", `${activeSite} cannot reach ${targetSite}, so a graceful failover aborts.`];
   }
   const amount =
     Number(lag.eventCount) === 0

@@ -68,7 +68,8 @@ export function showDataAge() {
 }
 
 /**
- * Keeps the keyboard focus on the control that has the same text and rank as the focused one.
+ * Keeps the keyboard focus on the control that has the same text and rank as the focused one, and
+ * keeps what was typed into it.
  *
  * @param {Content[]} content
  */
@@ -83,5 +84,9 @@ function replaceContent(content) {
   const control = listEqualControls()[index];
   if (control instanceof HTMLElement) {
     control.focus({ preventScroll: true });
+  }
+  if (control instanceof HTMLInputElement && focused instanceof HTMLInputElement) {
+    control.value = focused.value;
+    control.setSelectionRange(focused.selectionStart, focused.selectionEnd);
   }
 }

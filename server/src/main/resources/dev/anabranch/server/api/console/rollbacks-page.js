@@ -78,15 +78,19 @@ export async function createRollbackList(view, workflowId) {
   const notes = createElement("div", {});
   let cursor = "";
   const pager = await createPager(async () => {
-    const page = await callSite(view.site, "ListRollbacks", { ...request, cursor });
+    let page;
+    do {
+      page = await callSite(view.site, "ListRollbacks", { ...request, cursor });
+      cursor = page.cursor;
+    } while (page.hasMore && page.rollbacks.length === 0);
     table.tBodies[0]?.append(...page.rollbacks.map((record) => createRollbackRow(view, record)));
     notes.replaceChildren(...createIncompleteNotes(page.gaps.map(describeGap)));
-    cursor = page.cursor;
     return page.hasMore;
   }, view);
+  const scope = workflowId ? ` in a workflow with exactly the ID "${workflowId}"` : "";
   const emptyText = notes.hasChildNodes()
-    ? "No rollback is known yet."
-    : "Nothing has rolled back.";
+    ? `No rollback is known yet${scope}.`
+    : `Nothing has rolled back${scope}.`;
   return [notes, table.rows.length > 1 ? table : createNote(emptyText), pager];
 }
 

@@ -112,12 +112,27 @@ function findSilentMajority(nodes) {
  * @param {SiteReport[]} reports
  */
 export function findNewestRecord(reports) {
+  return findNewestStatus(reports)?.namespace;
+}
+
+/**
+ * A drained site can be stopped, so the mark is read where the newest record is.
+ *
+ * @param {SiteReport[]} reports
+ * @param {string} site
+ */
+export function isDrained(reports, site) {
+  return findNewestStatus(reports)?.drainedSites.includes(site) === true;
+}
+
+/** @param {SiteReport[]} reports */
+function findNewestStatus(reports) {
   /** @param {NamespaceStatus} status */
   const getRank = ({ namespace, role }) =>
     2 * Number(namespace.failoverVersion) + Number(role === "SITE_ROLE_ACTIVE");
   return reports
     .flatMap(({ status }) => (status && !(status instanceof Error) ? [status] : []))
-    .toSorted((first, second) => getRank(second) - getRank(first))[0]?.namespace;
+    .toSorted((first, second) => getRank(second) - getRank(first))[0];
 }
 
 /**

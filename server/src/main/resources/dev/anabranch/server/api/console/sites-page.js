@@ -2,9 +2,10 @@ import { callSite } from "./api.js";
 import { createBadge, createElement, createFactList, createHeading, createNote } from "./dom.js";
 import { formatConstant, formatCount, formatDuration, formatLag } from "./format.js";
 import { createLagChart, recordLags } from "./lag-chart.js";
-import { findNewestRecord, SiteMonitor } from "./site-status.js";
+import { findNewestRecord, isDrained, SiteMonitor } from "./site-status.js";
 
 const HIGH_LAG_MILLIS = 2000;
+const MIN_OVERDUE_MILLIS = 6000;
 /** @type {Record<string, Tone>} */
 const ROLE_TONES = { SITE_ROLE_ACTIVE: "good", SITE_ROLE_STANDBY: "muted" };
 
@@ -30,6 +31,7 @@ export const sitesPage = {
       createSiteCard(
         isSuperseded(report, record) ? { ...report, status: undefined } : report,
         lags.find((lag) => lag.site === report.site),
+        isDrained(reports, report.site),
       ),
     );
     return [
@@ -93,8 +95,9 @@ function listCompleteLags({ status, defect }) {
 /**
  * @param {SiteReport} report
  * @param {PeerLag | undefined} lag what the site lacks, according to the active site
+ * @param {boolean} hasDrainMark
  */
-function createSiteCard({ site, status, nodes, defect, unknownReason }, lag) {
+function createSiteCard({ site, status, nodes, defect, unknownReason }, lag, hasDrainMark) {
   const heading = createElement("h2", {}, `${site} `);
   const card = createElement("section", { className: "card" }, heading);
   if (unknownReason) {
@@ -115,12 +118,12 @@ function createSiteCard({ site, status, nodes, defect, unknownReason }, lag) {
         createBadge(formatConstant(status.role), ROLE_TONES[status.role] ?? "warning"),
       );
     }
-    if (status.drainedSites.includes(site)) {
-      heading.append(" ", createBadge("drained", "warning"));
-    }
     if (!lag && status.role === "SITE_ROLE_STANDBY") {
       card.append(createElement("p", { className: "lag warning" }, "Lag unknown"));
     }
+  }
+  if (hasDrainMark) {
+    heading.append(" ", createBadge("drained", "warning"));
   }
   if (lag) {
     const isCurrent = !defect && lag.reachable && Number(lag.ageMillis) < HIGH_LAG_MILLIS;
@@ -168,7 +171,9 @@ function listFacts(status) {
     facts.push(["Reconciliation", "unknown"]);
   }
   for (const lag of status.lags) {
-    if (status.role !== "SITE_ROLE_ACTIVE" && Number(lag.eventCount) > 0) {
+    // A standby learns the positions of its peers every 2 s, so recent events always seem missing.
+    const isOverdue = !lag.reachable || Number(lag.ageMillis) >= MIN_OVERDUE_MILLIS;
+    if (status.role !== "SITE_ROLE_ACTIVE" && Number(lag.eventCount) > 0 && isOverdue) {
       const prefix = availableCount < partitionCount ? "at least " : "";
       facts.push([
         `Stored here, not yet at ${lag.site}`,
