@@ -1,15 +1,17 @@
 package dev.anabranch.server.partition.metrics;
 
 import dev.anabranch.cluster.runtime.NodeClock;
-import java.util.EnumMap;
-import java.util.Map;
 
 /** Divides the time since its creation into consecutive phases. Not thread-safe. */
+@SuppressWarnings("EnumOrdinal") // An EnumMap would box each duration.
 public final class CallTimer {
+  private static final int PHASE_COUNT = StepPhase.values().length;
+
   private final NodeClock clock;
-  private final Map<StepPhase, Long> nanosByPhase = new EnumMap<>(StepPhase.class);
+  private final long[] nanosByPhase = new long[PHASE_COUNT];
   private final long startNanos;
   private long phaseStartNanos;
+  private int endedPhaseBits;
 
   public CallTimer(NodeClock clock) {
     this.clock = clock;
@@ -20,7 +22,8 @@ public final class CallTimer {
   /** Adds the time since the end of the previous phase to {@code phase}. */
   public void endPhase(StepPhase phase) {
     long nowNanos = clock.getMonotonicNanos();
-    nanosByPhase.merge(phase, nowNanos - phaseStartNanos, Long::sum);
+    nanosByPhase[phase.ordinal()] += nowNanos - phaseStartNanos;
+    endedPhaseBits |= 1 << phase.ordinal();
     phaseStartNanos = nowNanos;
   }
 
@@ -29,7 +32,11 @@ public final class CallTimer {
     return phaseStartNanos - startNanos;
   }
 
-  Map<StepPhase, Long> getNanosByPhase() {
-    return nanosByPhase;
+  boolean hasEnded(StepPhase phase) {
+    return (endedPhaseBits & 1 << phase.ordinal()) != 0;
+  }
+
+  long getNanos(StepPhase phase) {
+    return nanosByPhase[phase.ordinal()];
   }
 }

@@ -10,19 +10,22 @@ import io.micrometer.core.instrument.Timer;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Records the phases of a step's calls. Histograms of single phases cannot tell what delayed the
  * slowest calls, so each phase is also summed by the duration of its whole call. Thread-safe.
  */
+@SuppressWarnings("EnumOrdinal") // A step records about 70 values, so their meters are in arrays.
 public final class PhaseMetrics {
+  private static final StepPhase[] PHASES = StepPhase.values();
+
   private final MeterRegistry registry;
-  private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
-  private final Map<CounterKey, Counter> counters = new ConcurrentHashMap<>();
+  private final Map<String, MethodTimers> timersByMethod = new ConcurrentHashMap<>();
 
-  private record TimerKey(String methodName, StepPhase phase) {}
-
-  private record CounterKey(StepPhase phase, int bucketIndex) {}
+  /** By bucket, then by phase. */
+  private final AtomicReferenceArray<Counter> counters =
+      new AtomicReferenceArray<>(PhaseTimers.BUCKET_COUNT * PHASES.length);
 
   public PhaseMetrics(MeterRegistry registry) {
     this.registry = registry;
@@ -31,46 +34,73 @@ public final class PhaseMetrics {
   /** Records a call at the client's node. {@code attemptNanos} includes {@code leaderNanos}. */
   public void recordFrontendCall(
       String methodName, long callNanos, long attemptNanos, long leaderNanos) {
-    recordPart(methodName, StepPhase.CALL, callNanos, callNanos);
-    recordPart(methodName, StepPhase.FRONTEND, callNanos - attemptNanos, callNanos);
-    recordPart(methodName, StepPhase.FORWARDING, attemptNanos - leaderNanos, callNanos);
+    MethodTimers timers = getTimers(methodName);
+    int bucketIndex = PhaseTimers.findBucket(callNanos);
+    recordPart(timers, StepPhase.CALL, callNanos, bucketIndex);
+    recordPart(timers, StepPhase.FRONTEND, callNanos - attemptNanos, bucketIndex);
+    recordPart(timers, StepPhase.FORWARDING, attemptNanos - leaderNanos, bucketIndex);
   }
 
   public void recordLeaderCall(String methodName, CallTimer timer) {
-    long totalNanos = timer.getTotalNanos();
-    recordPart(methodName, StepPhase.LEADER, totalNanos, totalNanos);
-    timer
-        .getNanosByPhase()
-        .forEach((phase, nanos) -> recordPart(methodName, phase, nanos, totalNanos));
+    MethodTimers timers = getTimers(methodName);
+    int bucketIndex = PhaseTimers.findBucket(timer.getTotalNanos());
+    recordPart(timers, StepPhase.LEADER, timer.getTotalNanos(), bucketIndex);
+    for (StepPhase phase : PHASES) {
+      if (timer.hasEnded(phase)) {
+        recordPart(timers, phase, timer.getNanos(phase), bucketIndex);
+      }
+    }
   }
 
   /** Records a phase by itself. A negative duration, from two different clocks, counts as zero. */
   public void recordPhase(String methodName, StepPhase phase, long durationNanos) {
-    timers
-        .computeIfAbsent(new TimerKey(methodName, phase), this::registerTimer)
-        .record(Math.max(0, durationNanos), NANOSECONDS);
+    getTimers(methodName).recordPhase(phase, durationNanos);
   }
 
-  private void recordPart(String methodName, StepPhase phase, long partNanos, long totalNanos) {
-    recordPhase(methodName, phase, partNanos);
-    counters
-        .computeIfAbsent(
-            new CounterKey(phase, PhaseTimers.findBucket(totalNanos)), this::registerCounter)
-        .increment(Math.max(0, partNanos) / 1e9);
+  private MethodTimers getTimers(String methodName) {
+    MethodTimers timers = timersByMethod.get(methodName);
+    return timers != null ? timers : timersByMethod.computeIfAbsent(methodName, MethodTimers::new);
   }
 
-  private Timer registerTimer(TimerKey key) {
-    return PhaseTimers.createTimer(
-        registry, "anabranch.step.phase", createTags(key.phase()).and("method", key.methodName()));
-  }
-
-  private Counter registerCounter(CounterKey key) {
-    return registry.counter(
-        "anabranch.step.breakdown.seconds",
-        createTags(key.phase()).and("bucket", PhaseTimers.formatUpperBound(key.bucketIndex())));
+  private void recordPart(MethodTimers timers, StepPhase phase, long partNanos, int bucketIndex) {
+    timers.recordPhase(phase, partNanos);
+    int index = bucketIndex * PHASES.length + phase.ordinal();
+    Counter counter = counters.get(index);
+    if (counter == null) {
+      counter =
+          registry.counter(
+              "anabranch.step.breakdown.seconds",
+              createTags(phase).and("bucket", PhaseTimers.formatUpperBound(bucketIndex)));
+      counters.set(index, counter);
+    }
+    counter.increment(Math.max(0, partNanos) / 1e9);
   }
 
   private static Tags createTags(StepPhase phase) {
     return Tags.of("phase", phase.name().toLowerCase(Locale.ROOT));
+  }
+
+  /**
+   * Each timer is registered at its first use. The registry returns the same one to all threads.
+   */
+  private final class MethodTimers {
+    private final String methodName;
+    private final AtomicReferenceArray<Timer> timersByPhase =
+        new AtomicReferenceArray<>(PHASES.length);
+
+    MethodTimers(String methodName) {
+      this.methodName = methodName;
+    }
+
+    void recordPhase(StepPhase phase, long durationNanos) {
+      Timer timer = timersByPhase.get(phase.ordinal());
+      if (timer == null) {
+        timer =
+            PhaseTimers.createTimer(
+                registry, "anabranch.step.phase", createTags(phase).and("method", methodName));
+        timersByPhase.set(phase.ordinal(), timer);
+      }
+      timer.record(Math.max(0, durationNanos), NANOSECONDS);
+    }
   }
 }
