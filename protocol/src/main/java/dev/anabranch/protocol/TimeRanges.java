@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the durations and timestamps of any message within the ranges that JSON can express. */
 public final class TimeRanges {
@@ -27,6 +28,8 @@ public final class TimeRanges {
   private static final long MAX_TIMESTAMP_SECONDS = 253_402_300_799L;
   private static final int MAX_NANOS = 999_999_999;
   private static final Map<Descriptor, Boolean> HAS_TIMES_BY_TYPE = new ConcurrentHashMap<>();
+
+  private static final Map<Descriptor, TimeFields> TIME_FIELDS_BY_TYPE = new ConcurrentHashMap<>();
 
   private TimeRanges() {}
 
@@ -67,35 +70,37 @@ public final class TimeRanges {
   static boolean checkRequest(Descriptor type, ByteString request)
       throws InvalidProtocolBufferException {
     try {
-      return hasTimes(type) && checkFields(type, request.newCodedInput());
+      return hasTimes(type) && checkFields(getTimeFields(type), request.newCodedInput());
     } catch (IOException failure) {
       throw new InvalidProtocolBufferException(failure.getMessage());
     }
   }
 
   /** Reading the bytes is several times faster than reflection on the message. */
-  private static boolean checkFields(Descriptor type, CodedInputStream input) throws IOException {
+  private static boolean checkFields(TimeFields fields, CodedInputStream input) throws IOException {
     boolean hasLongDuration = false;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
-      if (field == null
-          || WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_LENGTH_DELIMITED
-          || !hasTimes(field)) {
+      TimeField field = fields.findField(tag);
+      if (field == null) {
         input.skipField(tag);
         continue;
       }
       int outerLimit = input.pushLimit(input.readRawVarint32());
-      Descriptor fieldType = field.getMessageType();
-      if (fieldType.equals(Duration.getDescriptor())) {
-        hasLongDuration |= checkDuration(field, Duration.parseFrom(input));
-      } else if (fieldType.equals(Timestamp.getDescriptor())) {
-        checkTimestamp(field, Timestamp.parseFrom(input));
+      if (field.isDuration) {
+        hasLongDuration |= checkDuration(field.descriptor, Duration.parseFrom(input));
+      } else if (field.isTimestamp) {
+        checkTimestamp(field.descriptor, Timestamp.parseFrom(input));
       } else {
-        hasLongDuration |= checkFields(fieldType, input);
+        hasLongDuration |= checkFields(field.getNestedFields(), input);
       }
       input.popLimit(outerLimit);
     }
     return hasLongDuration;
+  }
+
+  private static TimeFields getTimeFields(Descriptor type) {
+    TimeFields fields = TIME_FIELDS_BY_TYPE.get(type);
+    return fields != null ? fields : TIME_FIELDS_BY_TYPE.computeIfAbsent(type, TimeFields::new);
   }
 
   private static boolean checkDuration(FieldDescriptor field, Duration value) throws IOException {
@@ -183,5 +188,50 @@ public final class TimeRanges {
 
   private static boolean isTime(Descriptor type) {
     return type.equals(Duration.getDescriptor()) || type.equals(Timestamp.getDescriptor());
+  }
+
+  /** The fields of one type that can reach a time. A search in its descriptor is far slower. */
+  private static final class TimeFields {
+    private final @Nullable TimeField[] fieldsByNumber;
+
+    TimeFields(Descriptor type) {
+      List<FieldDescriptor> fields =
+          type.getFields().stream().filter(TimeRanges::hasTimes).toList();
+      int maxNumber = fields.stream().mapToInt(FieldDescriptor::getNumber).max().orElse(0);
+      fieldsByNumber = new TimeField[maxNumber + 1];
+      fields.forEach(field -> fieldsByNumber[field.getNumber()] = new TimeField(field));
+    }
+
+    @Nullable TimeField findField(int tag) {
+      int number = WireFormat.getTagFieldNumber(tag);
+      return number < fieldsByNumber.length
+              && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
+          ? fieldsByNumber[number]
+          : null;
+    }
+  }
+
+  private static final class TimeField {
+    final FieldDescriptor descriptor;
+    final boolean isDuration;
+    final boolean isTimestamp;
+
+    /** Set at the first use, because types can be recursive. */
+    private volatile @Nullable TimeFields nestedFields;
+
+    TimeField(FieldDescriptor descriptor) {
+      this.descriptor = descriptor;
+      isDuration = descriptor.getMessageType().equals(Duration.getDescriptor());
+      isTimestamp = descriptor.getMessageType().equals(Timestamp.getDescriptor());
+    }
+
+    TimeFields getNestedFields() {
+      TimeFields fields = nestedFields;
+      if (fields == null) {
+        fields = getTimeFields(descriptor.getMessageType());
+        nestedFields = fields;
+      }
+      return fields;
+    }
   }
 }
