@@ -9,11 +9,11 @@ import java.util.function.BooleanSupplier;
  * Decides when a replica's committed entries are written to its rows.
  *
  * <p>Nobody reads the rows of a partition's follower, so it lets entries accumulate and applies
- * them together, which costs less per entry. It catches up as soon as it has no leader.
+ * them together, which costs less per entry: the store's writer then inserts many neighboring keys
+ * of one group. It catches up as soon as it has no leader.
  */
 final class EntryApplier {
   private static final int MAX_BATCH_BYTES = 512 << 10;
-  private static final int MAX_DEFERRED_BYTES = 96 << 10;
   private static final int MAX_DEFERRED_TICKS = 8;
 
   private final GroupId group;
@@ -98,6 +98,6 @@ final class EntryApplier {
   private boolean canDefer(long firstIndex) {
     return group.kind() == GroupKind.PARTITION
         && !isDeferralExpired
-        && log.isCachedWithin(firstIndex, MAX_DEFERRED_BYTES);
+        && log.isCachedWithin(firstIndex, MAX_BATCH_BYTES);
   }
 }

@@ -44,6 +44,21 @@ final class Extent {
     }
   }
 
+  /** A row that is not encoded yet. A null {@code value} refers to the plain row. */
+  static final class AddedRow {
+    private final byte[] key;
+    private final byte @Nullable [] value;
+
+    AddedRow(byte[] key, byte @Nullable [] value) {
+      this.key = key;
+      this.value = value;
+    }
+
+    private int getLengthField() {
+      return value == null ? 0 : value.length + 1;
+    }
+  }
+
   Extent(byte[] extentKey, byte @Nullable [] records) {
     this.extentKey = extentKey;
     if (records != null) {
@@ -51,28 +66,33 @@ final class Extent {
     }
   }
 
-  /** Encodes a row, or a reference to the plain row if {@code value} is null. */
-  static byte[] encodeRecord(byte[] key, int extentKeyLength, byte @Nullable [] value) {
-    int suffixLength = key.length - extentKeyLength;
-    int lengthField = value == null ? 0 : value.length + 1;
-    byte[] record =
-        new byte
-            [CodedOutputStream.computeUInt32SizeNoTag(suffixLength)
-                + suffixLength
-                + CodedOutputStream.computeUInt32SizeNoTag(lengthField)
-                + Math.max(0, lengthField - 1)];
-    CodedOutputStream output = CodedOutputStream.newInstance(record);
+  /** Returns one record for each of {@code rows}, whose keys start with one extent key. */
+  static byte[] encodeRecords(List<AddedRow> rows, int extentKeyLength) {
+    int byteCount = 0;
+    for (AddedRow row : rows) {
+      int suffixLength = row.key.length - extentKeyLength;
+      byteCount +=
+          CodedOutputStream.computeUInt32SizeNoTag(suffixLength)
+              + suffixLength
+              + CodedOutputStream.computeUInt32SizeNoTag(row.getLengthField())
+              + Math.max(0, row.getLengthField() - 1);
+    }
+    byte[] records = new byte[byteCount];
+    CodedOutputStream output = CodedOutputStream.newInstance(records);
     try {
-      output.writeUInt32NoTag(suffixLength);
-      output.writeRawBytes(key, extentKeyLength, suffixLength);
-      output.writeUInt32NoTag(lengthField);
-      if (value != null) {
-        output.writeRawBytes(value);
+      for (AddedRow row : rows) {
+        int suffixLength = row.key.length - extentKeyLength;
+        output.writeUInt32NoTag(suffixLength);
+        output.writeRawBytes(row.key, extentKeyLength, suffixLength);
+        output.writeUInt32NoTag(row.getLengthField());
+        if (row.value != null) {
+          output.writeRawBytes(row.value);
+        }
       }
     } catch (IOException exception) {
-      throw new UncheckedIOException("the record exceeds its computed size", exception);
+      throw new UncheckedIOException("the records exceed their computed size", exception);
     }
-    return record;
+    return records;
   }
 
   void addRecords(byte[] records) {

@@ -22,9 +22,9 @@ final class ExtentBatch implements KeyValueWriter {
   private final Map<HashedKey, Change> changes = new LinkedHashMap<>();
   private final List<KeyRange> deletedRanges = new ArrayList<>();
 
-  /** Records to append, either to the stored extent or to {@code rewritten}. */
+  /** Rows to append, either to the stored extent or to {@code rewritten}. */
   private static final class Change {
-    final List<byte[]> records = new ArrayList<>();
+    final List<Extent.AddedRow> addedRows = new ArrayList<>();
     @Nullable Extent rewritten;
   }
 
@@ -46,9 +46,7 @@ final class ExtentBatch implements KeyValueWriter {
     }
     if (extentKey != null) {
       checkArgument(key.length > extentKey.length, "a row has the key of an extent");
-      getChange(extentKey)
-          .records
-          .add(Extent.encodeRecord(key, extentKey.length, isPlain ? null : value));
+      getChange(extentKey).addedRows.add(new Extent.AddedRow(key, isPlain ? null : value));
     }
   }
 
@@ -105,10 +103,7 @@ final class ExtentBatch implements KeyValueWriter {
    * about once for each half of the maximum size that they add.
    */
   private void appendRecords(byte[] extentKey, Change change) {
-    byte[] records =
-        change.records.size() == 1
-            ? change.records.getFirst()
-            : Bytes.concat(change.records.toArray(byte[][]::new));
+    byte[] records = Extent.encodeRecords(change.addedRows, extentKey.length);
     int hash = Checksums.computeCrc32c(records, 0, records.length);
     byte[] stored =
         Math.floorMod(hash, layout.maxExtentBytes() / 2) < records.length
@@ -160,8 +155,8 @@ final class ExtentBatch implements KeyValueWriter {
       extent = new Extent(extentKey, isDeleted ? null : base.get(extentKey));
       change.rewritten = extent;
     }
-    change.records.forEach(extent::addRecords);
-    change.records.clear();
+    extent.addRecords(Extent.encodeRecords(change.addedRows, extentKey.length));
+    change.addedRows.clear();
     return extent;
   }
 

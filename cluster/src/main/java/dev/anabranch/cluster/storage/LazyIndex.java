@@ -3,6 +3,7 @@ package dev.anabranch.cluster.storage;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +41,17 @@ final class LazyIndex<R> {
     table.addRow(row);
   }
 
-  /** Visits each table's rows in the order of their addition. None may be added meanwhile. */
+  /**
+   * Visits the rows in key order, which a memtable inserts and flushes fastest. None may be added
+   * meanwhile.
+   */
   void visitRows(Consumer<R> visitor) {
-    sortedTables.values().forEach(table -> table.rows.forEach(visitor));
+    Comparator<R> keyOrder = Comparator.comparing(keyGetter, Arrays::compareUnsigned);
+    for (Table table : sortedTables.values()) {
+      List<R> rows = new ArrayList<>(table.rows);
+      rows.sort(keyOrder);
+      rows.forEach(visitor);
+    }
   }
 
   /** Returns the rows from {@code startKey} to before {@code endKey}, which must not precede it. */
