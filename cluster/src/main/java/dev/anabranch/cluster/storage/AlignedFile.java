@@ -4,19 +4,25 @@ import dev.anabranch.cluster.storage.LinuxCalls.SystemCall;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file with {@code O_DIRECT}. It copies a heap buffer through an aligned native one. The JDK
  * would do that itself, but it leaks each buffer of the thread's cache that is not aligned.
  */
 final class AlignedFile implements DiskFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AlignedFile.class);
   private static final int AT_FDCWD = -100;
   private static final int NO_DESCRIPTOR = -1;
 
   private final DiskFile directFile;
   private final Path path;
-  private int writeDescriptor = NO_DESCRIPTOR;
+  private int descriptor = NO_DESCRIPTOR;
+  private int retainCount;
+  private boolean isClosed;
 
   AlignedFile(DiskFile directFile, Path path) {
     this.directFile = directFile;
@@ -64,27 +70,51 @@ final class AlignedFile implements DiskFile {
 
   @Override
   public synchronized void close() throws IOException {
-    int descriptor = writeDescriptor;
-    writeDescriptor = NO_DESCRIPTOR;
+    isClosed = true;
     try (directFile) {
-      if (descriptor != NO_DESCRIPTOR) {
-        LinuxCalls.invokeCall(SystemCall.CLOSE, descriptor);
-      }
+      closeUnusedDescriptor();
     }
   }
 
   /** Opens the file a second time, because a channel does not reveal its descriptor. */
-  synchronized int getWriteDescriptor() throws IOException {
-    if (writeDescriptor == NO_DESCRIPTOR) {
+  synchronized int getDescriptor() throws IOException {
+    if (isClosed) {
+      throw new ClosedChannelException();
+    }
+    if (descriptor == NO_DESCRIPTOR) {
       try (Arena arena = Arena.ofConfined()) {
         long pathAddress = arena.allocateFrom(path.toString()).address();
-        writeDescriptor =
+        descriptor =
             (int)
                 LinuxCalls.invokeCall(
-                    SystemCall.OPENAT, AT_FDCWD, pathAddress, LinuxCalls.getDirectWriteFlags());
+                    SystemCall.OPENAT, AT_FDCWD, pathAddress, LinuxCalls.getDirectFlags());
       }
     }
-    return writeDescriptor;
+    return descriptor;
+  }
+
+  /** Until {@link #releaseDescriptor}, {@link #close} cannot give the number to another file. */
+  synchronized int retainDescriptor() throws IOException {
+    int result = getDescriptor();
+    retainCount++;
+    return result;
+  }
+
+  synchronized void releaseDescriptor() {
+    retainCount--;
+    try {
+      closeUnusedDescriptor();
+    } catch (IOException exception) {
+      LOGGER.debug("Cannot close {}", path, exception);
+    }
+  }
+
+  private void closeUnusedDescriptor() throws IOException {
+    if (isClosed && retainCount == 0 && descriptor != NO_DESCRIPTOR) {
+      int unusedDescriptor = descriptor;
+      descriptor = NO_DESCRIPTOR;
+      LinuxCalls.invokeCall(SystemCall.CLOSE, unusedDescriptor);
+    }
   }
 
   private static ByteBuffer allocateBuffer(Arena arena, int byteCount) {

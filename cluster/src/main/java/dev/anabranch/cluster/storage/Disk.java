@@ -25,6 +25,10 @@ public interface Disk {
     return new BlockWriter() {};
   }
 
+  default BlockReader openBlockReader() {
+    return new BlockReader() {};
+  }
+
   /** Returns whether only the reserve for work in progress is free. It waits for no device. */
   boolean isFull();
 

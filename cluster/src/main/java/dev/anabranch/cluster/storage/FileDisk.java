@@ -87,6 +87,16 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public BlockReader openBlockReader() {
+    try {
+      return LinuxCalls.isSupported() ? new AioBlockReader() : Disk.super.openBlockReader();
+    } catch (IOException exception) {
+      LOGGER.warn("Reading the disk cache one slot at a time, because {}", exception.getMessage());
+      return Disk.super.openBlockReader();
+    }
+  }
+
+  @Override
   public boolean isFull() {
     File directory = rootDirectory.toFile();
     long reserveBytes = Math.min(MAX_RESERVE_BYTES, directory.getTotalSpace() / RESERVE_DIVISOR);

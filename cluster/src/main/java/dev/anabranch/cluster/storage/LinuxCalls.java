@@ -44,9 +44,9 @@ final class LinuxCalls {
         && List.of("amd64", "aarch64").contains(ARCHITECTURE);
   }
 
-  /** Returns {@code O_WRONLY | O_CLOEXEC | O_DIRECT}. */
-  static int getDirectWriteFlags() {
-    return 0x1 | 0x80000 | (IS_ARM ? 0x10000 : 0x4000);
+  /** Returns {@code O_RDWR | O_CLOEXEC | O_DIRECT}. */
+  static int getDirectFlags() {
+    return 0x2 | 0x80000 | (IS_ARM ? 0x10000 : 0x4000);
   }
 
   /** Repeats {@code call} if a signal interrupts it. The omitted {@code arguments} are zero. */

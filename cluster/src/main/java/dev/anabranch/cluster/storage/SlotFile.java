@@ -3,12 +3,15 @@ package dev.anabranch.cluster.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.anabranch.cluster.storage.BlockReader.BlockRead;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -136,12 +139,35 @@ public final class SlotFile {
     ByteBuffer buffer = getBuffer(countStoredBytes(slot));
     DiskFile source = file;
     if (source != null && source.read(slot.getPosition(), buffer) == buffer.limit()) {
-      ByteString value = ByteString.copyFrom(buffer.flip(), slot.length);
-      if (buffer.getInt(slot.length) == Checksums.computeCrc32c(value) + slot.generation) {
+      ByteString value = decodeValue(slot, buffer);
+      if (value != null) {
         return value;
       }
     }
     throw new IOException(path + " has no valid value at position " + slot.getPosition());
+  }
+
+  /**
+   * Returns the read of {@code slot} into {@code blocks}, or null if the file has no content. It
+   * passes only a valid value to {@code listener}.
+   */
+  @Nullable BlockRead createRead(Slot slot, ByteBuffer blocks, Consumer<ByteString> listener) {
+    DiskFile source = file;
+    Runnable decoder =
+        () -> {
+          ByteString value = decodeValue(slot, blocks);
+          if (value != null) {
+            listener.accept(value);
+          }
+        };
+    return source == null ? null : new BlockRead(source, slot.getPosition(), blocks, decoder);
+  }
+
+  private static @Nullable ByteString decodeValue(Slot slot, ByteBuffer pages) {
+    byte[] value = new byte[slot.length];
+    pages.get(0, value);
+    int checksum = Checksums.computeCrc32c(value, 0, value.length) + slot.generation;
+    return pages.getInt(slot.length) == checksum ? UnsafeByteOperations.unsafeWrap(value) : null;
   }
 
   /** Blocks. No slot may be allocated afterwards. Running reads can fail. */
@@ -181,7 +207,7 @@ public final class SlotFile {
     return Math.ceilDiv(minPageCount, granularity) * granularity;
   }
 
-  private static int countStoredBytes(Slot slot) {
+  static int countStoredBytes(Slot slot) {
     return Math.ceilDiv(slot.length + Integer.BYTES, PAGE_BYTES) * PAGE_BYTES;
   }
 

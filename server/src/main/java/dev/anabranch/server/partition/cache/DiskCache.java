@@ -135,7 +135,7 @@ final class DiskCache {
             ? CompletableFuture.completedFuture(write.workflow)
                 .thenApply(Read::parseWorkflow)
                 .thenApply(Optional::of)
-            : CompletableFuture.supplyAsync(() -> readWorkflow(key, slot), getExecutor());
+            : readWorkflow(key, slot);
     return read.thenApplyAsync(result -> finishRead(slot, result), session.getLoop());
   }
 
@@ -187,13 +187,19 @@ final class DiskCache {
     return bits == NO_SLOT ? null : Slot.decode(bits);
   }
 
-  private Optional<Read> readWorkflow(WorkflowKey key, Slot slot) {
-    try {
-      return EncodedWorkflow.decode(key, file.readValue(slot)).map(Read::parseWorkflow);
-    } catch (IOException | RuntimeException exception) {
-      logFailure("read", exception);
-      return Optional.empty();
-    }
+  /** The reading thread also parses the head. */
+  private CompletableFuture<Optional<Read>> readWorkflow(WorkflowKey key, Slot slot) {
+    CompletableFuture<ByteString> value = new CompletableFuture<>();
+    CompletableFuture<Optional<Read>> read =
+        value
+            .thenApply(bytes -> EncodedWorkflow.decode(key, bytes).map(Read::parseWorkflow))
+            .exceptionally(
+                failure -> {
+                  logFailure("read", failure);
+                  return Optional.empty();
+                });
+    context.getDiskCacheDirectory().getReadQueue().submitRead(file, slot, session.getLoop(), value);
+    return read;
   }
 
   private Optional<WorkflowEntry> finishRead(Slot slot, Optional<Read> read) {
@@ -293,7 +299,7 @@ final class DiskCache {
     return context.getRuntime().getBackgroundExecutor();
   }
 
-  private void logFailure(String operation, Exception exception) {
+  private void logFailure(String operation, Throwable exception) {
     context.getMetrics().diskCacheErrors().increment();
     LOG.debug("Cannot {} the disk cache of {}", operation, session.getGroupId(), exception);
   }

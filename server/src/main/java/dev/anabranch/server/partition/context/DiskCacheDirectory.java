@@ -5,6 +5,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.BlockBatch;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.SlotFile;
+import dev.anabranch.cluster.storage.SlotReadQueue;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -25,6 +26,7 @@ public final class DiskCacheDirectory implements Closeable {
   private final AtomicLong availableBytes;
   private final AtomicLong fileCount = new AtomicLong();
   private final Supplier<Executor> writeExecutor;
+  private final SlotReadQueue readQueue;
   private @Nullable BlockBatch batch;
   private boolean isClosed;
 
@@ -33,6 +35,7 @@ public final class DiskCacheDirectory implements Closeable {
     this.disk = disk;
     this.availableBytes = new AtomicLong(limitBytes);
     this.writeExecutor = Suppliers.memoize(() -> runtime.createSerialExecutor("cache-writer"));
+    this.readQueue = new SlotReadQueue(disk, runtime.getBackgroundExecutor());
     deleteFiles(disk);
     runtime
         .getMeterRegistry()
@@ -50,6 +53,10 @@ public final class DiskCacheDirectory implements Closeable {
 
   public SlotFile createFile() {
     return new SlotFile(disk, NAME + "/" + fileCount.incrementAndGet(), availableBytes);
+  }
+
+  public SlotReadQueue getReadQueue() {
+    return readQueue;
   }
 
   /** Returns the executor for {@link #writeValues}, so that no read queues behind a write. */
@@ -73,7 +80,8 @@ public final class DiskCacheDirectory implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     isClosed = true;
-    try (BlockBatch _ = batch) {
+    try (readQueue;
+        BlockBatch _ = batch) {
       batch = null;
     }
   }
