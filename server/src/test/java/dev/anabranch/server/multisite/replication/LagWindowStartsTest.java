@@ -37,7 +37,7 @@ class LagWindowStartsTest {
   private static NavigableMap<Long, Activation> createActivations(Random random) {
     NavigableMap<Long, Activation> activations = new TreeMap<>();
     for (int count = random.nextInt(6); count > 0; count--) {
-      long version = 1 + random.nextInt(MAX_VERSION);
+      long version = 1L + random.nextInt(MAX_VERSION);
       Activation.Builder activation = Activation.newBuilder();
       for (long earlier = 1; earlier < version; earlier++) {
         if (random.nextInt(5) > 0) {
