@@ -37,12 +37,20 @@ final class PlacementPlanner {
             .filter(member -> member.getState() == MemberState.MEMBER_STATE_ACTIVE)
             .map(Member::getName)
             .collect(ImmutableSet.toImmutableSet());
-    for (Member member : members) {
-      // A node without a zone is a zone of its own.
-      zonesByNode.put(
-          member.getName(),
-          member.getZone().isEmpty() ? "node " + member.getName() : "zone " + member.getZone());
-    }
+    members.forEach(member -> zonesByNode.put(member.getName(), getZoneKey(member)));
+  }
+
+  /** A node without a zone is a zone of its own. */
+  static String getZoneKey(Member member) {
+    return member.getZone().isEmpty() ? "node " + member.getName() : "zone " + member.getZone();
+  }
+
+  /** Returns the placements of a new site. {@link #planPartitions} leaves them unchanged. */
+  static List<Placement> planNewPartitions(
+      List<Member> members, int partitionCount, int replicaCount) {
+    List<Placement> empty = Collections.nCopies(partitionCount, Placement.getDefaultInstance());
+    List<Placement> spread = planPartitions(members, empty, replicaCount);
+    return planPartitions(members, ReplicaSetOptimizer.planAllSwaps(members, spread), replicaCount);
   }
 
   /**

@@ -126,7 +126,7 @@ final class SiteFormation {
     if (!answers.isEmpty()) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
-          "the nodes %s differ from %s in their nodes, zones, replicas or restore options"
+          "the nodes %s differ from %s in their nodes, zones, replicas or restore options, or in their release"
               .formatted(answers.keySet(), view.getLocalNode()));
     }
     LOG.info("An operator founds the site on the nodes {}", founders);

@@ -9,7 +9,6 @@ import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SlowNode;
 import dev.anabranch.protocol.membership.SlowResource;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +34,8 @@ final class SiteStates {
             .setReplicaCount(options.replicaCount())
             .addAllMembers(members)
             .addAllPartitions(
-                Collections.nCopies(options.partitionCount(), Placement.getDefaultInstance()));
+                PlacementPlanner.planNewPartitions(
+                    members, options.partitionCount(), options.replicaCount()));
     if (!options.restore().getBackupId().isEmpty()) {
       state.setRestore(options.restore());
     }
@@ -55,11 +55,15 @@ final class SiteStates {
     List<String> voters =
         PlacementPlanner.planMetadataVoters(
             members, state.getMetadata().getNodesList(), voterCount);
-    SiteState.Builder planned =
-        state.toBuilder().setMetadata(Placement.newBuilder().addAllNodes(voters));
-    List<Placement> placements =
+    return replacePlacements(
+        state.toBuilder().setMetadata(Placement.newBuilder().addAllNodes(voters)).build(),
         PlacementPlanner.planPartitions(
-            members, state.getPartitionsList(), state.getReplicaCount());
+            members, state.getPartitionsList(), state.getReplicaCount()));
+  }
+
+  /** Returns {@code state} with {@code placements}, and with their leaving and unrecorded nodes. */
+  static SiteState replacePlacements(SiteState state, List<Placement> placements) {
+    SiteState.Builder planned = state.toBuilder();
     for (int index = 0; index < placements.size(); index++) {
       Placement previous = state.getPartitions(index);
       Placement placement = replaceLeavingNodes(placements.get(index), streamNodes(previous));

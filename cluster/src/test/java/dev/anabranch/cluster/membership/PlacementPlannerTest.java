@@ -125,7 +125,7 @@ final class PlacementPlannerTest {
     assertThat(PlacementPlanner.planMetadataVoters(members, planned, 5)).isEqualTo(planned);
   }
 
-  private static List<Member> createMembers(int nodeCount, int zoneCount) {
+  static List<Member> createMembers(int nodeCount, int zoneCount) {
     return IntStream.range(0, nodeCount)
         .mapToObj(
             index ->
@@ -137,8 +137,7 @@ final class PlacementPlannerTest {
   }
 
   private static List<Placement> planSite(List<Member> members) {
-    return PlacementPlanner.planPartitions(
-        members, Collections.nCopies(PARTITION_COUNT, Placement.getDefaultInstance()), 3);
+    return PlacementPlanner.planNewPartitions(members, PARTITION_COUNT, 3);
   }
 
   private static Collection<Long> countByNode(Stream<String> nodes) {
