@@ -1,5 +1,7 @@
 package dev.anabranch.testkit.check.scenario;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.testkit.check.workload.SiteConnections;
 import dev.anabranch.testkit.client.Parallel;
@@ -14,6 +16,7 @@ import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -21,6 +24,7 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -37,6 +41,8 @@ import java.util.function.IntUnaryOperator;
  * thousands cost one call.
  */
 final class StormWorkflows implements AutoCloseable {
+  static final String LIVE_SIGNAL_PREFIX = "live-";
+
   private static final String NAME = "storm";
   private static final TaskQueue TASK_QUEUE = TaskQueue.newBuilder().setName(NAME).build();
   private static final int MAX_TIMERS_PER_TASK = 250;
@@ -49,6 +55,8 @@ final class StormWorkflows implements AutoCloseable {
   private final SiteConnections connections;
   private final int workflowCount;
   private final Map<String, Integer> remainingTimerCounts = new ConcurrentHashMap<>();
+  private final StormSteps steps = new StormSteps();
+  private final Multiset<String> liveSignalCounts = ConcurrentHashMultiset.create();
   private final ExecutorService pollers = Executors.newVirtualThreadPerTaskExecutor();
 
   StormWorkflows(SiteConnections connections, int workflowCount) {
@@ -56,9 +64,33 @@ final class StormWorkflows implements AutoCloseable {
     this.workflowCount = workflowCount;
     for (SiteClient client : connections.getAllClients()) {
       for (int index = 0; index < POLLERS_PER_NODE; index++) {
-        pollers.execute(() -> pollTasks(client));
+        pollers.execute(() -> repeatPoll(() -> runNextTask(client)));
+        pollers.execute(() -> repeatPoll(() -> steps.runNextStep(client)));
       }
     }
+  }
+
+  StormSteps getSteps() {
+    return steps;
+  }
+
+  /** {@code signalName} must start with {@link #LIVE_SIGNAL_PREFIX}. */
+  Object sendLiveSignal(SiteClient client, String workflowId, String signalName) {
+    Object response = sendSignal(client, workflowId, signalName);
+    liveSignalCounts.add(workflowId);
+    return response;
+  }
+
+  /** Waits until no live signal is buffered behind a workflow task at {@code site}. */
+  void waitForLiveTasks(String site) throws IOException {
+    Parallel.runForEach(
+        List.copyOf(liveSignalCounts.elementSet()),
+        SIGNAL_CONCURRENCY,
+        workflowId ->
+            Polling.waitUntil(
+                "the last workflow task of " + workflowId,
+                GROWTH_TIMEOUT,
+                () -> !connections.callSite(site, client -> hasTask(client, workflowId))));
   }
 
   /** Signals each workflow at {@code site}, and waits until it has added its timers. */
@@ -80,7 +112,8 @@ final class StormWorkflows implements AutoCloseable {
 
   /**
    * Returns a description of each workflow whose history, at any site, does not end with exactly
-   * {@code expectedSignals}, or has those signals at other event IDs than at the first site.
+   * {@code expectedSignals} and its live signals, or has those signals at other event IDs than at
+   * the first site.
    */
   List<String> findWrongHistories(List<String> expectedSignals) throws IOException {
     Queue<String> problems = new ConcurrentLinkedQueue<>();
@@ -93,11 +126,18 @@ final class StormWorkflows implements AutoCloseable {
               connections.getSites().stream()
                   .map(
                       site ->
-                          connections.callSite(site, client -> readLastSignals(client, workflowId)))
+                          connections.callSite(
+                              site,
+                              client ->
+                                  readLastSignals(client, workflowId, expectedSignals.getFirst())))
                   .toList();
           List<String> names =
               signalsBySite.getFirst().stream().map(StormWorkflows::getSignalName).toList();
-          if (!names.equals(expectedSignals) || signalsBySite.stream().distinct().count() > 1) {
+          List<String> otherNames =
+              names.stream().filter(name -> !name.startsWith(LIVE_SIGNAL_PREFIX)).toList();
+          if (!otherNames.equals(expectedSignals)
+              || names.size() - otherNames.size() != liveSignalCounts.count(workflowId)
+              || signalsBySite.stream().distinct().count() > 1) {
             problems.add(workflowId + " ends with the signals " + names + ", or the sites differ");
           }
         });
@@ -109,8 +149,19 @@ final class StormWorkflows implements AutoCloseable {
     pollers.shutdownNow();
   }
 
-  private static String getWorkflowId(int index) {
+  static String getWorkflowId(int index) {
     return NAME + "-" + index;
+  }
+
+  private static boolean hasTask(SiteClient client, String workflowId) {
+    return client
+        .getWorkflowService()
+        .describeWorkflowExecution(
+            DescribeWorkflowExecutionRequest.newBuilder()
+                .setNamespace(client.getNamespace())
+                .setExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+                .build())
+        .hasPendingWorkflowTask();
   }
 
   private static String getSignalName(HistoryEvent event) {
@@ -131,44 +182,54 @@ final class StormWorkflows implements AutoCloseable {
                 .build());
   }
 
-  /** Returns the signals among the last events, oldest first, except the one that began the run. */
-  private static List<HistoryEvent> readLastSignals(SiteClient client, String workflowId) {
-    GetWorkflowExecutionHistoryReverseRequest request =
+  /**
+   * Returns the signals of the last pages, back to the page with {@code firstName}, oldest first.
+   * Omits the one that began the run.
+   */
+  private static List<HistoryEvent> readLastSignals(
+      SiteClient client, String workflowId, String firstName) {
+    var request =
         GetWorkflowExecutionHistoryReverseRequest.newBuilder()
             .setNamespace(client.getNamespace())
             .setExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
-            .setMaximumPageSize(TAIL_EVENT_COUNT)
-            .build();
-    return client
-        .getWorkflowService()
-        .getWorkflowExecutionHistoryReverse(request)
-        .getHistory()
-        .getEventsList()
-        .reversed()
-        .stream()
-        .filter(
-            event -> event.hasWorkflowExecutionSignaledEventAttributes() && event.getEventId() > 2)
-        .toList();
+            .setMaximumPageSize(TAIL_EVENT_COUNT);
+    List<HistoryEvent> signals = new ArrayList<>();
+    do {
+      var page = client.getWorkflowService().getWorkflowExecutionHistoryReverse(request.build());
+      page.getHistory().getEventsList().stream()
+          .filter(
+              event ->
+                  event.hasWorkflowExecutionSignaledEventAttributes() && event.getEventId() > 2)
+          .forEach(signals::add);
+      request.setNextPageToken(page.getNextPageToken());
+    } while (!request.getNextPageToken().isEmpty()
+        && signals.stream().map(StormWorkflows::getSignalName).noneMatch(firstName::equals));
+    return signals.reversed();
   }
 
-  private void pollTasks(SiteClient client) {
-    PollWorkflowTaskQueueRequest poll =
-        PollWorkflowTaskQueueRequest.newBuilder()
-            .setNamespace(client.getNamespace())
-            .setTaskQueue(TASK_QUEUE)
-            .setIdentity(NAME)
-            .build();
+  private void repeatPoll(Runnable poll) {
     while (!pollers.isShutdown()) {
       try {
-        PollWorkflowTaskQueueResponse task =
-            client.getWorkflowService().pollWorkflowTaskQueue(poll);
-        if (!task.getTaskToken().isEmpty()) {
-          completeTask(client, task);
-        }
+        poll.run();
       } catch (StatusRuntimeException _) {
         // The server retries a task that was not completed.
         LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
       }
+    }
+  }
+
+  private void runNextTask(SiteClient client) {
+    PollWorkflowTaskQueueResponse task =
+        client
+            .getWorkflowService()
+            .pollWorkflowTaskQueue(
+                PollWorkflowTaskQueueRequest.newBuilder()
+                    .setNamespace(client.getNamespace())
+                    .setTaskQueue(TASK_QUEUE)
+                    .setIdentity(NAME)
+                    .build());
+    if (!task.getTaskToken().isEmpty()) {
+      completeTask(client, task);
     }
   }
 
@@ -202,7 +263,7 @@ final class StormWorkflows implements AutoCloseable {
     if (remainingCount > timerCount) {
       remainingTimerCounts.put(workflowId, remainingCount - timerCount);
     }
-    client.getWorkflowService().respondWorkflowTaskCompleted(completion.build());
+    steps.completeWorkflowTask(client, workflowId, completion);
     if (remainingCount == timerCount) {
       remainingTimerCounts.remove(workflowId);
     }
