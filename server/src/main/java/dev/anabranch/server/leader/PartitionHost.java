@@ -13,6 +13,7 @@ import dev.anabranch.server.multisite.replication.ReplicationContext;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.context.DiskCacheDirectory;
+import dev.anabranch.server.partition.context.PacingBudget;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.context.PartitionOptions;
 import dev.anabranch.server.partition.context.WitnessedClock;
@@ -31,6 +32,7 @@ public final class PartitionHost implements AutoCloseable {
   private final LeaderEndpoint<PartitionLeader> endpoint;
   private final NamespaceDirectory directory;
   private final DiskCacheDirectory cacheDirectory;
+  private final PacingBudget pacingBudget;
 
   /** Registers the partition service with the router. Call it before the node starts. */
   public PartitionHost(
@@ -46,6 +48,7 @@ public final class PartitionHost implements AutoCloseable {
             cacheDirectory,
             archives,
             new WitnessedClock(node.runtime(), node.topology(), node.transport()));
+    pacingBudget = context.getPacingBudget();
     List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;
     endpoint =
         node.router()
@@ -65,6 +68,10 @@ public final class PartitionHost implements AutoCloseable {
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot close the writer of the disk cache", exception);
     }
+  }
+
+  public PacingBudget getPacingBudget() {
+    return pacingBudget;
   }
 
   public NamespaceDirectory getDirectory() {

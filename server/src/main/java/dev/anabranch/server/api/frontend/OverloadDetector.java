@@ -29,6 +29,9 @@ final class OverloadDetector {
 
   static final long FULL_REFUSAL_WAIT_MILLIS = 200;
 
+  /** From this delay on, background work yields, so that it causes no refusal. */
+  static final long MIN_REPORTED_DELAY_MILLIS = MIN_REFUSAL_WAIT_MILLIS / 2;
+
   /** So few starts cause no overload, and a delay then has another cause, such as a restart. */
   static final int MIN_STARTS_PER_SECOND = 5;
 
@@ -41,6 +44,7 @@ final class OverloadDetector {
   private final ToDoubleFunction<QueueKey> queueWaitMillis;
   private final ToDoubleFunction<String> signaledWaitMillis;
   private final DoubleSupplier writePressure;
+  private final Runnable delayListener;
   private final ResultDelay resultDelay;
   private final NamespaceShares shares;
   private final RefusedStarts refusedStarts = new RefusedStarts();
@@ -48,19 +52,22 @@ final class OverloadDetector {
 
   /**
    * The two functions return the mean time that tasks wait for saturated nodes. {@code
-   * writePressure} returns the share of new work that the store needs refused.
+   * writePressure} returns the share of new work that the store needs refused. {@code
+   * delayListener} runs while new calls are close to being refused, or are refused.
    */
   OverloadDetector(
       NodeClock clock,
       RandomGenerator random,
       ToDoubleFunction<QueueKey> queueWaitMillis,
       ToDoubleFunction<String> signaledWaitMillis,
-      DoubleSupplier writePressure) {
+      DoubleSupplier writePressure,
+      Runnable delayListener) {
     this.clock = clock;
     this.random = random;
     this.queueWaitMillis = queueWaitMillis;
     this.signaledWaitMillis = signaledWaitMillis;
     this.writePressure = writePressure;
+    this.delayListener = delayListener;
     this.shares = new NamespaceShares(clock.getMonotonicNanos());
     this.resultDelay = new ResultDelay(clock.getMonotonicNanos());
   }
@@ -94,6 +101,7 @@ final class OverloadDetector {
     long nowNanos = clock.getMonotonicNanos();
     double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
     double delayMillis = Math.max(waitMillis, getCausedDelayMillis(key.namespaceId(), nowNanos));
+    reportDelay(delayMillis);
     if (delayMillis > MIN_REFUSAL_WAIT_MILLIS
         && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)) {
       long waitNanos = refusedStarts.recordAttempt(key, nowNanos);
@@ -110,12 +118,19 @@ final class OverloadDetector {
     long nowNanos = clock.getMonotonicNanos();
     double delayMillis =
         signaledWaitMillis.applyAsDouble(namespaceId) + getCausedDelayMillis(namespaceId, nowNanos);
+    reportDelay(delayMillis);
     NamespaceState state = getState(namespaceId);
 
     if (!state.signalLimit.tryAdmitCall(delayMillis, nowNanos)) {
       throw createRefusal("Some signals and updates", delayMillis);
     }
     state.countSignal();
+  }
+
+  private void reportDelay(double delayMillis) {
+    if (delayMillis >= MIN_REPORTED_DELAY_MILLIS || writePressure.getAsDouble() > 0) {
+      delayListener.run();
+    }
   }
 
   /** A write stall would also block the steps in progress. */

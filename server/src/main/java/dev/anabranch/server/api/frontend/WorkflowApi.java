@@ -37,7 +37,14 @@ public final class WorkflowApi {
         new WorkflowEndpoint(partitionHost, matcher, directory, runtime, groupRouter, topology);
     router =
         new WorkflowRouter(
-            runtime, topology, groupRouter, directory, authority, matcher, writePressure);
+            runtime,
+            topology,
+            groupRouter,
+            directory,
+            authority,
+            matcher,
+            writePressure,
+            partitionHost.getPacingBudget()::recordLiveDelay);
     WorkerRegistry workers = new WorkerRegistry(runtime, topology, transport, directory);
     workers.registerHandlers(dispatcher);
     pollCalls =

@@ -100,7 +100,8 @@ public final class WorkflowRouter {
       NamespaceDirectory directory,
       NamespaceAuthority authority,
       Matcher matcher,
-      DoubleSupplier writePressure) {
+      DoubleSupplier writePressure,
+      Runnable delayListener) {
     this.runtime = runtime;
     this.topology = topology;
     this.groupRouter = groupRouter;
@@ -117,7 +118,8 @@ public final class WorkflowRouter {
                 runtime.getRandom(),
                 matcher::getExpectedWaitMillis,
                 matcher.getBacklogWaits()::getSignaledWaitMillis,
-                writePressure));
+                writePressure,
+                delayListener));
   }
 
   /** Validates the names that a request gives for its workflow, and returns the workflow's key. */

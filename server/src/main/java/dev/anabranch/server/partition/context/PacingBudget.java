@@ -16,6 +16,9 @@ import java.util.concurrent.atomic.LongAdder;
  * node cannot use it up and starve the others. The rate also falls while the p99 is over twice its
  * steady value.
  *
+ * <p>While admission is close to refusing live calls, the rate falls far below its usual minimum.
+ * That ends after 30 s, because the delay then has another cause.
+ *
  * <p>The rate has a minimum, and the baseline also follows the latency under background work,
  * slowly. So a backlog ends on an overloaded node too. See journal/paced-rebuilds.md.
  */
@@ -45,6 +48,9 @@ public final class PacingBudget {
   private static final double TAIL_WEIGHT_AT_LOW_RATE = 0.1;
   private static final double HIGH_TAIL_FACTOR = 0.95;
   private static final int MIN_RATE_PER_LOOP = 400;
+  private static final double YIELDING_RATE_SHARE = 0.1;
+  private static final double MIN_RATE_RECOVERY_FACTOR = 1.02;
+  private static final int MAX_YIELDING_WINDOWS = 300;
   private static final int INITIAL_RATE_PER_LOOP = 1_500;
   private static final int MAX_RATE_PER_LOOP = 500_000;
 
@@ -55,6 +61,8 @@ public final class PacingBudget {
   private final LongAdder latencyCount = new LongAdder();
   private final TailLatency tail = new TailLatency();
   private volatile long windowEndNanos;
+  private volatile boolean hasLiveDelay;
+  private int yieldingWindowCount;
   private double rate;
   private double baselineNanos;
   private long nextPermitNanos;
@@ -81,6 +89,11 @@ public final class PacingBudget {
     if (nowNanos - windowEndNanos >= 0) {
       closeWindowIfDue(nowNanos);
     }
+  }
+
+  /** Records that live calls wait almost long enough to be refused. */
+  public void recordLiveDelay() {
+    hasLiveDelay = true;
   }
 
   /** Charges {@code cost} units. Returns the nanoseconds to wait before doing the work. */
@@ -116,13 +129,21 @@ public final class PacingBudget {
     boolean isIdle = windowCost < minRate * (WINDOW_NANOS / 1e9) && nextPermitNanos - nowNanos <= 0;
     // A short gap in a backlog has the latency of that backlog.
     idleWindowCount = isIdle ? Math.min(idleWindowCount + 1, MIN_IDLE_WINDOWS) : 0;
-    if (idleWindowCount == MIN_IDLE_WINDOWS) {
+    boolean isDelayed = hasLiveDelay && idleWindowCount < MIN_IDLE_WINDOWS;
+    hasLiveDelay = false;
+    yieldingWindowCount =
+        Math.clamp(yieldingWindowCount + (isDelayed ? 1 : -1), 0, MAX_YIELDING_WINDOWS);
+    if (isDelayed && yieldingWindowCount < MAX_YIELDING_WINDOWS) {
+      rate = Math.max(rate * MAX_DECREASE_FACTOR, minRate * YIELDING_RATE_SHARE);
+      tail.closeWindow(count, baselineNanos, /* weight= */ 0);
+    } else if (idleWindowCount == MIN_IDLE_WINDOWS) {
       updateBaseline(latencyNanos, BASELINE_WEIGHT);
       tail.closeWindow(count, baselineNanos, /* weight= */ 1);
       rate = Math.max(rate * IDLE_DECAY_FACTOR, initialRate);
     } else {
       double maxRate = (double) MAX_RATE_PER_LOOP * loopCount;
-      rate = Math.clamp(rate * computeRateFactor(latencyNanos), minRate, maxRate);
+      double currentMinRate = Math.min(minRate, rate * MIN_RATE_RECOVERY_FACTOR);
+      rate = Math.clamp(rate * computeRateFactor(latencyNanos), currentMinRate, maxRate);
       updateBaseline(
           latencyNanos,
           rate < initialRate ? BASELINE_WEIGHT_AT_LOW_RATE : BASELINE_WEIGHT_UNDER_LOAD);

@@ -29,6 +29,7 @@ class AdmissionControllerTest {
   private final ManualClock clock = new ManualClock();
   private double backlogWaitMillis;
   private double writePressure;
+  private int delayReportCount;
   private final AdmissionController admission =
       new AdmissionController(
           clock,
@@ -37,7 +38,8 @@ class AdmissionControllerTest {
               new SplittableRandom(1),
               _ -> backlogWaitMillis,
               _ -> backlogWaitMillis,
-              () -> writePressure));
+              () -> writePressure,
+              () -> delayReportCount++));
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test
@@ -242,6 +244,18 @@ class AdmissionControllerTest {
       admission.recordLatency(COMPLETE_ACTIVITY, latencyNanos);
     }
     clock.advanceTime(IntervalMean.INTERVAL);
+  }
+
+  @Test
+  void delayIsReportedBeforeAnyCallIsRefused() {
+    admitCall(FREIGHT, "first", SIGNAL);
+    assertThat(delayReportCount).isZero();
+
+    backlogWaitMillis = OverloadDetector.MIN_REFUSAL_WAIT_MILLIS - 1;
+    admitCall(FREIGHT, "second", SIGNAL);
+    admitCall(FREIGHT, "third", START);
+
+    assertThat(delayReportCount).isEqualTo(2);
   }
 
   private int admitUntilRefused(NamespaceRecord namespace, WorkflowMethod<?, ?> method) {

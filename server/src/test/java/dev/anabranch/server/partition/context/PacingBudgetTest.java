@@ -163,6 +163,36 @@ class PacingBudgetTest {
     assertThat(budget.getRate()).isLessThan(initialRate / 2);
   }
 
+  @Test
+  void backlogYieldsWhileLiveCallsAreDelayedButNotForever() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+
+    runDelayedWindows(20, true);
+    double yieldingRate = budget.getRate();
+    runDelayedWindows(400, true);
+
+    assertThat(yieldingRate).isStrictlyBetween(0.0, initialRate / 30);
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
+  }
+
+  @Test
+  void delayWithoutBackgroundWorkDoesNotUseUpTheTimeForWhichABacklogYields() {
+    double initialRate = budget.getRate();
+    runDelayedWindows(400, false);
+
+    runDelayedWindows(20, true);
+
+    assertThat(budget.getRate()).isLessThan(initialRate / 30);
+  }
+
+  private void runDelayedWindows(int windowCount, boolean hasBacklog) {
+    for (int window = 0; window < windowCount; window++) {
+      budget.recordLiveDelay();
+      runWindows(1, STEADY_LATENCY, hasBacklog);
+    }
+  }
+
   private void runWindowsWithTail(int windowCount, boolean hasBackgroundWork) {
     for (int window = 0; window < windowCount; window++) {
       for (int index = 0; index < 19; index++) {
