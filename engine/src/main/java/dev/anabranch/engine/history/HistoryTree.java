@@ -69,6 +69,12 @@ public final class HistoryTree {
     return segment == null ? TransitionIds.isNone(id) : getRange(segment).contains(id);
   }
 
+  /** Returns the sequence of the last transition of {@code failoverVersion}, or 0 for none. */
+  public long getLastSequence(long failoverVersion) {
+    HistorySegment segment = findSegment(failoverVersion);
+    return segment == null ? 0 : segment.getLastSequence();
+  }
+
   public Placement getPlacement(TransitionId id, TransitionId parentId) {
     if (TransitionIds.ORDER.compare(parentId, id) >= 0) {
       return Placement.INVALID;

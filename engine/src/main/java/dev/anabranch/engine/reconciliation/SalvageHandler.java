@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,15 +138,16 @@ public final class SalvageHandler {
   }
 
   /**
-   * Delays the dispatch of activities whose outcomes can still arrive. Call it while a stranded
-   * tail is arriving: its signals precede the results of the steps that they caused, and a result
-   * precedes the failure and the compensation that followed it. An activity keeps half of its
-   * schedule-to-close timeout for its attempts.
+   * Delays the dispatch of activities whose outcomes can still arrive. The signals of a stranded
+   * tail precede the results of the steps that they caused, and a result precedes the failure and
+   * the compensation that followed it. An activity keeps half of its schedule-to-close timeout for
+   * its attempts.
    */
-  public static void postponeSteps(Decision decision) {
+  public static void postponeSteps(Decision decision, Predicate<PendingActivity> canOutcomeArrive) {
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       if (Activities.isDispatchable(activity)
-          && (followsLosingBranch(decision) || Activities.isSalvagedByInput(decision, activity))) {
+          && (followsLosingBranch(decision) || Activities.isSalvagedByInput(decision, activity))
+          && canOutcomeArrive.test(activity)) {
         tryPostponeStep(decision, activity);
       }
     }
@@ -242,9 +244,15 @@ public final class SalvageHandler {
             .noneMatch(loser::contains);
   }
 
-  /** Returns the empty branch if the transition that saved {@code step} has been purged. */
+  /**
+   * Returns the empty branch if the transition that saved {@code step} has been purged. If it has
+   * not arrived, its last stored ancestor has the same transitions in common with the winner.
+   */
   private static Branch getLosingBranch(CompletedStep step, HistoryTree tree) {
-    TransitionId id = TransitionIds.createId(step.getFailoverVersion(), step.getOriginSequence());
+    long version = step.getFailoverVersion();
+    TransitionId id =
+        TransitionIds.createId(
+            version, Math.min(step.getOriginSequence(), tree.getLastSequence(version)));
     return tree.contains(id) ? tree.getBranch(id) : Branch.EMPTY;
   }
 

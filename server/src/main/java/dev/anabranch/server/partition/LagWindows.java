@@ -3,7 +3,9 @@ package dev.anabranch.server.partition;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
 
@@ -38,6 +40,12 @@ public interface LagWindows {
    * arriving.
    */
   boolean hasPartialTail(String namespaceId, List<HistorySegment> segments);
+
+  /**
+   * Returns whether such a tail can still bring an outcome of {@code activity}. If so, the
+   * workflow's part of the tail is fetched ahead of the rest.
+   */
+  boolean awaitsOutcome(WorkflowKey key, List<HistorySegment> segments, PendingActivity activity);
 
   /**
    * Returns whether a tail that can still arrive would win over a branch that ends in {@code

@@ -8,6 +8,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.entry.InputLookup;
@@ -146,9 +147,16 @@ public final class WorkflowTransaction {
           entry.getLostSteps(),
           entry.getHead().hasMinPendingOriginId() ? entry.getHead().getMinPendingOriginId() : null);
     }
-    if (SalvageHandler.canPostponeSteps(decision) && (hasPartialTail() || awaitsResultScan())) {
-      SalvageHandler.postponeSteps(decision);
+    if (SalvageHandler.canPostponeSteps(decision)) {
+      SalvageHandler.postponeSteps(decision, this::canOutcomeArrive);
     }
+  }
+
+  private boolean canOutcomeArrive(PendingActivity activity) {
+    return awaitsResultScan()
+        || replication
+            .lagWindows()
+            .awaitsOutcome(getKey(), entry.getTree().getSegments(), activity);
   }
 
   /** Returns whether the state cannot tell which results are unused, and the reconciler will. */

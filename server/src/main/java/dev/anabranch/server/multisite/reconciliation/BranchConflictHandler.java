@@ -139,6 +139,28 @@ final class BranchConflictHandler implements ConflictHandler {
     return STORED;
   }
 
+  /** The log brings the same rows again. A pass drops the inputs that the winner has by then. */
+  @Override
+  public boolean tryStoreFetchedTail(WorkflowEntry entry, List<Transition> transitions) {
+    HistoryTree tree = entry.getTree();
+    long version = transitions.getFirst().getId().getFailoverVersion();
+    long storedSequence = tree.getLastSequence(version);
+    RolledBackRecords work = new RolledBackRecords();
+    transitions.stream()
+        .filter(transition -> transition.getId().getOriginSequence() > storedSequence)
+        .forEach(work::addTransition);
+    if (storedSequence == 0
+        || tree.getWinningTipId().getFailoverVersion() <= version
+        || work.getLegacyStepDetector().mayHaveLegacyStepsOf(entry.getState().getRun())) {
+      return false;
+    }
+    storeSteps(entry, work);
+    work.getInputs().forEach(input -> pendingInputs.writeRow(entry, input));
+    reconciler.setDirtyFlag(entry);
+    store.getPacer().chargeCost(transitions.size());
+    return true;
+  }
+
   @Override
   public StoreResult storeOutsideTree(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
@@ -229,6 +251,11 @@ final class BranchConflictHandler implements ConflictHandler {
   }
 
   private void storeRolledBackRecords(WorkflowEntry entry, RolledBackRecords work) {
+    storeSteps(entry, work);
+    storeInputsAndRuns(entry, work);
+  }
+
+  private void storeSteps(WorkflowEntry entry, RolledBackRecords work) {
     if (work.getLegacyStepDetector().mayHaveLegacySteps(entry.getState().getRun())) {
       writer.setLegacySteps(entry, /* hasLegacySteps= */ true);
     }
@@ -236,7 +263,6 @@ final class BranchConflictHandler implements ConflictHandler {
       writer.discardSalvageableSteps(entry, work.getLastId().getFailoverVersion());
     }
     work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
-    storeInputsAndRuns(entry, work);
   }
 
   /** The flag lets a later leader delete the rows if the switch never follows. */

@@ -1,13 +1,21 @@
 package dev.anabranch.server.multisite.replication;
 
+import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.namespace.FailoverPaths;
+import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.partition.LagWindows;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +24,31 @@ final class PartitionLagWindows implements LagWindows {
   /** A source that has sent nothing of its stranded tail for this long is taken to be down. */
   private static final Duration TAIL_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
+  private static final Duration INDEX_REMOVAL_INTERVAL = Duration.ofSeconds(30);
+
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final PeerSites peers;
   private final long startNanos;
+  private final Map<OriginLog, OutcomeIndex> indexesByLog = new HashMap<>();
+  private @Nullable TailFetcher fetcher;
 
   PartitionLagWindows(ReplicationSession session, OriginLogs logs, PeerSites peers) {
     this.session = session;
     this.logs = logs;
     this.peers = peers;
     this.startNanos = session.getMonotonicNanos();
+  }
+
+  void start(TransitionSink sink) {
+    fetcher = new TailFetcher(session, sink);
+    logs.addCommitListener(this::handleCommit);
+  }
+
+  void close() {
+    if (fetcher != null) {
+      fetcher.close();
+    }
   }
 
   @Override
@@ -62,25 +85,94 @@ final class PartitionLagWindows implements LagWindows {
 
   @Override
   public boolean hasPartialTail(String namespaceId, List<HistorySegment> segments) {
-    OriginLog latest = logs.findLatestLog(namespaceId);
-    if (latest == null) {
-      return false;
-    }
-    List<Watermark> bounds = latest.getDescriptor().getActivation().getWatermarksList();
+    return segments.stream().anyMatch(segment -> findArrivingLog(namespaceId, segment) != null);
+  }
+
+  @Override
+  public boolean awaitsOutcome(
+      WorkflowKey key, List<HistorySegment> segments, PendingActivity activity) {
     for (HistorySegment segment : segments) {
-      long version = segment.getFailoverVersion();
-      if (version < latest.getVersion()
-          && segment.getLastSequence() > Watermarks.getOrStart(bounds, version).getSequence()
-          && isArriving(logs.findLog(namespaceId, version))
-          && listAwaitedVersions(namespaceId).contains(version)) {
+      OriginLog log = findArrivingLog(key.namespaceId(), segment);
+      if (log != null && canOutcomeArrive(log, key, segment, activity)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean isArriving(@Nullable OriginLog log) {
-    return log != null && log.getIdleTime(startNanos).compareTo(TAIL_IDLE_TIMEOUT) < 0;
+  private boolean canOutcomeArrive(
+      OriginLog log, WorkflowKey key, HistorySegment segment, PendingActivity activity) {
+    // The steps of earlier formats get their keys only from a scan of the whole tree.
+    if (fetcher == null
+        || session.context().directory().getFormatVersion() < FormatVersions.VERSION_3) {
+      return true;
+    }
+    long inputKey = Fingerprints.getInputKey(activity.getAttributes());
+    return switch (getIndex(log).lookUpStep(key.workflowId(), activity.getStepKey(), inputKey)) {
+      case PENDING -> true;
+      case ABSENT -> false;
+      case POSSIBLE -> !fetcher.tryCompleteTail(key, segment, getSourceSite(log));
+    };
+  }
+
+  /** Returns the log of {@code segment}, if that reaches into a tail which is still arriving. */
+  private @Nullable OriginLog findArrivingLog(String namespaceId, HistorySegment segment) {
+    OriginLog latest = logs.findLatestLog(namespaceId);
+    long version = segment.getFailoverVersion();
+    if (latest == null || version >= latest.getVersion()) {
+      return null;
+    }
+    List<Watermark> bounds = latest.getDescriptor().getActivation().getWatermarksList();
+    OriginLog log = logs.findLog(namespaceId, version);
+    return log != null
+            && segment.getLastSequence() > Watermarks.getOrStart(bounds, version).getSequence()
+            && isArriving(log)
+        ? log
+        : null;
+  }
+
+  private boolean isArriving(OriginLog log) {
+    return log.getIdleTime(startNanos).compareTo(TAIL_IDLE_TIMEOUT) < 0
+        && listAwaitedVersions(log.getNamespaceId()).contains(log.getVersion());
+  }
+
+  /** The active site requests the index as soon as a tail begins to arrive. */
+  private void handleCommit(OriginLog log) {
+    String namespaceId = log.getNamespaceId();
+    if (!log.equals(logs.findLatestLog(namespaceId))
+        && session.getAuthority(namespaceId) instanceof Authority.Active
+        && isArriving(log)) {
+      getIndex(log).continueLoad();
+    }
+  }
+
+  private OutcomeIndex getIndex(OriginLog log) {
+    return indexesByLog.computeIfAbsent(
+        log,
+        _ -> {
+          scheduleIndexRemoval(log);
+          return new OutcomeIndex(session, log, getSourceSite(log));
+        });
+  }
+
+  private void scheduleIndexRemoval(OriginLog log) {
+    session.schedule(
+        INDEX_REMOVAL_INTERVAL,
+        () -> {
+          if (isArriving(log)) {
+            scheduleIndexRemoval(log);
+          } else {
+            indexesByLog.remove(log);
+          }
+        });
+  }
+
+  private String getSourceSite(OriginLog log) {
+    return session
+        .context()
+        .topology()
+        .getSites()
+        .get(FailoverVersions.getSiteIndex(log.getVersion()));
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class PartitionReplication implements PeerBranches {
   private final EpochExclusion exclusion;
   private final PeerSites peers;
   private final PartitionWriteLease lease;
+  private final PartitionLagWindows lagWindows;
   private final ReplicationServices services;
   private final StatusReporter reporter;
   private final LogReceivers receivers;
@@ -71,11 +72,10 @@ public final class PartitionReplication implements PeerBranches {
     this.recovery = new StandbyRecovery(session, logs, versionFences, fetcher);
     Activator activator = new Activator(session, logs, peers, versionFences, fetcher);
     this.lease = new PartitionWriteLease(session, logs, writePauses, versionFences, activator);
+    this.lagWindows = new PartitionLagWindows(session, logs, peers);
     this.services =
         new ReplicationServices(
-            lease,
-            new PartitionConfirmations(session, logs, peers, confirmations),
-            new PartitionLagWindows(session, logs, peers));
+            lease, new PartitionConfirmations(session, logs, peers, confirmations), lagWindows);
     this.reporter =
         new StatusReporter(session, logs, peers, versionFences, confirmations, activator, services);
   }
@@ -133,6 +133,12 @@ public final class PartitionReplication implements PeerBranches {
         ReplicationMethods.FETCH_BRANCH,
         (leader, request) -> requireNonNull(accessor.apply(leader).sink).readBranchPage(request));
     endpoint.register(
+        ReplicationMethods.FETCH_OUTCOME_INDEX,
+        (leader, request) -> accessor.apply(leader).getTailSource().readIndexPage(request));
+    endpoint.register(
+        ReplicationMethods.FETCH_WORKFLOW_TAIL,
+        (leader, request) -> accessor.apply(leader).getTailSource().readWorkflowTail(request));
+    endpoint.register(
         ReplicationControl.APPLY_BARRIER,
         (leader, request) -> accessor.apply(leader).versionFences.handleBarrier(request));
     endpoint.register(
@@ -162,6 +168,7 @@ public final class PartitionReplication implements PeerBranches {
     snapshotTransferReceiver =
         new SnapshotTransferReceiver(session, logs, applier, stagedSnapshots, sessionId);
     receivers.start(transitionSink);
+    lagWindows.start(transitionSink);
     peers.start(confirmations, transitionSink, sessionId);
     new LogTrimmer(session, logs, peers, new ChangeIndex(session, logs, transitionSink)).start();
 
@@ -206,6 +213,7 @@ public final class PartitionReplication implements PeerBranches {
     peers.close();
     receivers.close();
     fetcher.close();
+    lagWindows.close();
     if (snapshotTransferReceiver != null) {
       snapshotTransferReceiver.close();
     }
@@ -224,6 +232,10 @@ public final class PartitionReplication implements PeerBranches {
   private LogReceivers getReceivers(String namespaceId) {
     session.restartGuard().getEpochs().checkAcceptsEntries(namespaceId);
     return receivers;
+  }
+
+  private TailSource getTailSource() {
+    return new TailSource(session, logs, requireNonNull(sink));
   }
 
   private boolean hasRows(String namespaceId) {

@@ -9,6 +9,8 @@ import dev.anabranch.protocol.replication.AwaitSegmentRequest;
 import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.FetchSegmentRequest;
+import dev.anabranch.protocol.replication.OutcomeIndexPage;
+import dev.anabranch.protocol.replication.OutcomeIndexRequest;
 import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
@@ -16,6 +18,8 @@ import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 import dev.anabranch.protocol.replication.VersionFenceRequest;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
+import dev.anabranch.protocol.replication.WorkflowTailPage;
+import dev.anabranch.protocol.replication.WorkflowTailRequest;
 
 /** The calls between the leaders of one partition at different sites. */
 final class ReplicationMethods {
@@ -74,6 +78,21 @@ final class ReplicationMethods {
   static final PeerMethod<BranchRequest, BranchPage> FETCH_BRANCH =
       new PeerMethod<>(
           "replication.branch", TrafficClass.BULK, BranchRequest.parser(), BranchPage.parser());
+
+  /** Releases before 0.5.0 answer this method and the next with {@code UNIMPLEMENTED}. */
+  static final PeerMethod<OutcomeIndexRequest, OutcomeIndexPage> FETCH_OUTCOME_INDEX =
+      new PeerMethod<>(
+          "replication.outcome-index",
+          TrafficClass.REPLICATION,
+          OutcomeIndexRequest.parser(),
+          OutcomeIndexPage.parser());
+
+  static final PeerMethod<WorkflowTailRequest, WorkflowTailPage> FETCH_WORKFLOW_TAIL =
+      new PeerMethod<>(
+          "replication.workflow-tail",
+          TrafficClass.REPLICATION,
+          WorkflowTailRequest.parser(),
+          WorkflowTailPage.parser());
 
   private ReplicationMethods() {}
 }

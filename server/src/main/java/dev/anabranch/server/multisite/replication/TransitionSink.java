@@ -3,8 +3,11 @@ package dev.anabranch.server.multisite.replication;
 import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.WorkflowListing;
+import dev.anabranch.protocol.replication.WorkflowTailPage;
+import dev.anabranch.protocol.replication.WorkflowTailRequest;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.history.SerializedTransition;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +52,15 @@ public interface TransitionSink {
 
   /** Reads the next page of one branch. Fails with {@code NOT_FOUND} if a part of it is missing. */
   CompletableFuture<BranchPage> readBranchPage(BranchRequest request);
+
+  /** Reads the next page of a workflow's transitions in one version, for the active site. */
+  CompletableFuture<WorkflowTailPage> readWorkflowTail(WorkflowTailRequest request);
+
+  /**
+   * Stages the inputs and step outcomes of {@code transitions}, which continue a tail that the tree
+   * has in part. Completes with false, and stages nothing, if that tail has not lost.
+   */
+  CompletableFuture<Boolean> storeFetchedTail(WorkflowKey key, List<Transition> transitions);
 
   /** The outcome of {@link #storeReplicatedTransition}. */
   sealed interface StoreResult {

@@ -47,7 +47,8 @@ public final class WorkflowLoader {
               tipId.getFailoverVersion(), tipId.getOriginSequence() + 1, Long.MAX_VALUE);
       rows.scanTransitionRows(List.of(unfolded), false, row -> foldTransition(entry, row));
     }
-    if (!head.getLacksSalvageableSteps() && !entry.getTree().getLosingBranches().isEmpty()) {
+    // The steps of a fetched tail can precede its losing branch.
+    if (!head.getLacksSalvageableSteps() && entry.getTree().getSegments().size() > 1) {
       loadSalvageableSteps(rows, entry);
     }
     return entry;

@@ -4,6 +4,7 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.multisite.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.history.SerializedTransition;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,6 +17,9 @@ public interface ConflictHandler {
 
   /** Stores a transition of a losing branch. */
   StoreResult extendLoser(WorkflowEntry entry, SerializedTransition serialized);
+
+  /** See {@code TransitionSink.storeFetchedTail}. {@code transitions} is not empty. */
+  boolean tryStoreFetchedTail(WorkflowEntry entry, List<Transition> transitions);
 
   /** Stores a transition that has no valid position in the tree, and quarantines the workflow. */
   StoreResult storeOutsideTree(WorkflowEntry entry, SerializedTransition serialized);

@@ -11,6 +11,8 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.WorkflowListing;
+import dev.anabranch.protocol.replication.WorkflowTailPage;
+import dev.anabranch.protocol.replication.WorkflowTailRequest;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
@@ -135,6 +137,27 @@ public final class ReplicatedTransitionStore implements TransitionSink {
   @Override
   public CompletableFuture<BranchPage> readBranchPage(BranchRequest request) {
     return BranchPageReader.readPage(store, request);
+  }
+
+  @Override
+  public CompletableFuture<WorkflowTailPage> readWorkflowTail(WorkflowTailRequest request) {
+    return store.readRows(
+        new WorkflowKey(request.getNamespaceId(), request.getWorkflowId()),
+        rows -> new WorkflowTailReader(rows, request.getAfterId()).readPage());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> storeFetchedTail(
+      WorkflowKey key, List<Transition> transitions) {
+    return transitions.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : store
+            .getCache()
+            .useEntry(
+                key,
+                entry ->
+                    CompletableFuture.completedFuture(
+                        conflictHandler.tryStoreFetchedTail(entry, transitions)));
   }
 
   private boolean isOld(Transition transition) {
