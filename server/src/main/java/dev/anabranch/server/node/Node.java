@@ -1,5 +1,6 @@
 package dev.anabranch.server.node;
 
+import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.LocalReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaHost;
@@ -10,6 +11,7 @@ import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
@@ -272,6 +274,18 @@ public final class Node implements AutoCloseable {
   /** Returns whether clients should be sent to this node. */
   public boolean isReady() {
     return hasJoined() && membership.isHealthy();
+  }
+
+  /**
+   * Returns whether this node, which is starting, should compile its request path before it serves.
+   * One that leads a partition has the real load already, as after a restart of its whole site.
+   */
+  public boolean needsWarmUp() {
+    NodeId localNode = membership.getTopology().getLocalNode();
+    return membership.getPeerCallsPerSecond() >= StartupWarmUp.MIN_PEER_CALLS_PER_SECOND
+        && replicaHost.getStatuses().stream()
+            .filter(status -> status.group().kind() == GroupKind.PARTITION)
+            .noneMatch(status -> localNode.equals(status.leader()));
   }
 
   /** Makes {@code listener}, which is serving, follow {@link #isReady}. */

@@ -134,6 +134,7 @@ public final class ServerProcess implements Closeable {
             new StartupWarmUp(
                 config.dataDirectory(),
                 StartupWarmUp.TIMEOUT,
+                node::needsWarmUp,
                 () -> runtime.getControlLoop().execute(this::startServing)));
     standbyWarmUp = resources.register(createStandbyWarmUp(registry));
     runtime.getControlLoop().execute(this::checkReadiness);
@@ -289,9 +290,7 @@ public final class ServerProcess implements Closeable {
   private void checkReadiness() {
     if (!node.isReady()) {
       runtime.getControlLoop().schedule(READINESS_INTERVAL, this::checkReadiness);
-    } else if (config.resources().startupWarmUp()
-        && node.getMembership().getPeerCallsPerSecond()
-            >= StartupWarmUp.MIN_PEER_CALLS_PER_SECOND) {
+    } else if (config.resources().startupWarmUp() && node.needsWarmUp()) {
       node.getMembership().setWarmingUp(true);
       startupWarmUp.start();
     } else {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ final class StartupWarmUp implements Closeable {
 
   private final Path dataDirectory;
   private final Duration timeout;
+  private final BooleanSupplier isNeeded;
   private final Runnable completionHandler;
   private final Stopwatch runTime = Stopwatch.createUnstarted();
   private final Thread thread =
@@ -37,12 +39,14 @@ final class StartupWarmUp implements Closeable {
   private volatile boolean isClosed;
 
   /**
-   * {@code completionHandler} runs on the warm-up's thread, also after a failure, but not after
-   * {@link #close}.
+   * The warm-up ends early once {@code isNeeded} returns false. {@code completionHandler} runs on
+   * the warm-up's thread, also after a failure, but not after {@link #close}.
    */
-  StartupWarmUp(Path dataDirectory, Duration timeout, Runnable completionHandler) {
+  StartupWarmUp(
+      Path dataDirectory, Duration timeout, BooleanSupplier isNeeded, Runnable completionHandler) {
     this.dataDirectory = dataDirectory;
     this.timeout = timeout;
+    this.isNeeded = isNeeded;
     this.completionHandler = completionHandler;
   }
 
@@ -84,6 +88,6 @@ final class StartupWarmUp implements Closeable {
   }
 
   private boolean canContinue() {
-    return !isClosed && runTime.elapsed().compareTo(timeout) < 0;
+    return !isClosed && runTime.elapsed().compareTo(timeout) < 0 && isNeeded.getAsBoolean();
   }
 }

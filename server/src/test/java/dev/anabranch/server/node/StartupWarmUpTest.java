@@ -20,7 +20,10 @@ class StartupWarmUpTest {
     CountDownLatch completion = new CountDownLatch(1);
     try (var warmUp =
         new StartupWarmUp(
-            directory.resolve(dataDirectory), Duration.ofSeconds(2), completion::countDown)) {
+            directory.resolve(dataDirectory),
+            Duration.ofSeconds(2),
+            () -> true,
+            completion::countDown)) {
       warmUp.start();
 
       assertThat(completion.await(2, TimeUnit.MINUTES)).isTrue();

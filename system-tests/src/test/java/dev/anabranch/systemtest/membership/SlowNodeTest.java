@@ -108,6 +108,26 @@ class SlowNodeTest {
   }
 
   @Test
+  void onlyANodeWithoutLeadersWarmsUp() {
+    startSite(3);
+    startLoad();
+    StepLoad load =
+        new StepLoad(scenario, scenario.getSite("east").getBalancer(), Duration.ofMillis(10));
+    SimulatedNode node = nodes.getLast();
+    node.getMachine().killProcess();
+    runForSeconds(3);
+    node.start();
+    scenario.waitUntil("the node to join", node::isReady);
+    load.stop();
+    assertThat(requireNonNull(node.findNode()).needsWarmUp()).isTrue();
+
+    nodes.getFirst().getMachine().killProcess();
+    scenario.waitUntil("an election", () -> countLeaders(node) > 0);
+
+    assertThat(requireNonNull(node.findNode()).needsWarmUp()).isFalse();
+  }
+
+  @Test
   void recoveredNodeGetsItsLeadersBackOneAtATime() {
     startSite(3);
     SimulatedNode node = nodes.getFirst();
