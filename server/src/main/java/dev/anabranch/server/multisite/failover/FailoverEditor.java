@@ -113,16 +113,19 @@ final class FailoverEditor {
   /**
    * Keeps the recent attempts, and each site's last lag windows. Only the partitions know whether a
    * window is open. A site's windows close in order, so its last one stands for any that is
-   * dropped.
+   * dropped. Its renewals count separately, because one restart of a large site causes dozens.
    */
   static void removeOldRecords(NamespaceRecord.Builder namespace) {
     Multiset<String> windowSites = HashMultiset.create();
+    Multiset<String> renewalSites = HashMultiset.create();
     int firstRecentIndex = namespace.getFailoversCount() - MAX_RECENT_RECORD_COUNT;
     for (int index = namespace.getFailoversCount() - 1; index >= 0; index--) {
       FailoverRecord failover = namespace.getFailovers(index);
+      Multiset<String> counts =
+          failover.getSourceSite().equals(failover.getTargetSite()) ? renewalSites : windowSites;
       boolean keepsWindow =
           FailoverPaths.hasLagWindow(failover)
-              && windowSites.add(failover.getSourceSite(), 1) < MAX_WINDOW_COUNT_PER_SITE;
+              && counts.add(failover.getSourceSite(), 1) < MAX_WINDOW_COUNT_PER_SITE;
       if (index < firstRecentIndex && !keepsWindow) {
         namespace.removeFailovers(index);
       }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.failover;
 
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_FORCED;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -31,9 +33,29 @@ class FailoverEditorTest {
         .isEqualTo("east");
   }
 
+  @Test
+  void lagWindowOutlastsTheRestartsOfItsSite() {
+    addFailover(FAILOVER_KIND_FORCED, "east", "west");
+    addFailover(FAILOVER_KIND_GRACEFUL, "west", "east");
+    for (int count = 0; count < 300; count++) {
+      addFailover(FAILOVER_KIND_AUTOMATIC, "east", "east");
+    }
+
+    assertThat(namespace.getFailoversList())
+        .hasSize(201)
+        .first()
+        .extracting(FailoverRecord::getTargetSite)
+        .isEqualTo("west");
+  }
+
   private void addFailover(FailoverKind kind, String sourceSite) {
+    addFailover(kind, sourceSite, "");
+  }
+
+  private void addFailover(FailoverKind kind, String sourceSite, String targetSite) {
     namespace
         .addFailoversBuilder()
+        .setTargetSite(targetSite)
         .setKind(kind)
         .setSourceSite(sourceSite)
         .setState(FailoverState.FAILOVER_STATE_COMPLETED);
