@@ -223,6 +223,12 @@ public final class CheckCommand implements Callable<Integer> {
       description = "failover: retire the killed site after --outage, instead of restarting it.")
   private boolean isOutagePermanent;
 
+  @Option(
+      names = "--variant",
+      paramLabel = "NAME",
+      description = "overload on a local cluster: plain (default), slow-disk or after-failover.")
+  private OverloadScenario.Variant variant = OverloadScenario.Variant.PLAIN;
+
   @Mixin private OutputOptions output;
 
   @Override
@@ -262,6 +268,10 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         outage == null || scenario == ScenarioName.FAILOVER,
         "--outage applies only to the scenario failover");
+    checkArgument(
+        variant == OverloadScenario.Variant.PLAIN
+            || (scenario == ScenarioName.OVERLOAD && sites.isEmpty()),
+        "--variant applies only to the scenario overload without --site");
     checkArgument(outage != null || !isOutagePermanent, "--retire requires --outage");
     WorkDirectory workDirectory = WorkDirectory.create(directory, "check");
     CheckReport report =
@@ -312,7 +322,7 @@ public final class CheckCommand implements Callable<Integer> {
           checkLocally(checker, new ThinLinkScenario(duration, stepsPerSecond, pollerCount));
       case SOAK -> checkLocally(checker, new SoakScenario(duration));
       case OVERLOAD -> {
-        OverloadScenario overload = new OverloadScenario(duration, pollerCount);
+        OverloadScenario overload = new OverloadScenario(duration, pollerCount, variant);
         yield sites.isEmpty()
             ? checkLocally(checker, overload)
             : checker.runCheck(

@@ -2,7 +2,9 @@ package dev.anabranch.testkit.check.scenario;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CaseFormat;
 import com.google.common.math.Stats;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.testkit.bench.AdjustableLoad;
 import dev.anabranch.testkit.check.CheckRun;
 import dev.anabranch.testkit.check.Scenario;
@@ -11,6 +13,7 @@ import dev.anabranch.testkit.client.LatencySummary;
 import dev.anabranch.testkit.cluster.ClusterOptions;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.cluster.Polling;
+import dev.anabranch.testkit.cluster.Slowdown;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +28,23 @@ import java.util.List;
  *
  * @param pollerCount the concurrent polls per node and task kind
  */
-public record OverloadScenario(Duration duration, int pollerCount) implements Scenario {
+public record OverloadScenario(Duration duration, int pollerCount, Variant variant)
+    implements Scenario {
+  /** What else happens to a local cluster. */
+  public enum Variant {
+    PLAIN,
+    /** Every sync at the active site takes {@code SLOW_SYNC_DELAY} longer, from the start. */
+    SLOW_DISK,
+    /** The overload begins at a site that has just taken over, while the killed one returns. */
+    AFTER_FAILOVER;
+
+    @Override
+    public String toString() {
+      return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_HYPHEN, name());
+    }
+  }
+
+  private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(20);
   private static final Duration INTERVAL = Duration.ofSeconds(10);
   private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(1);
   private static final int RECOVERY_INTERVAL_COUNT = 40;
@@ -57,38 +76,72 @@ public record OverloadScenario(Duration duration, int pollerCount) implements Sc
   @Override
   public void configureCluster(ClusterOptions.Builder options) {
     options.setRoundTrips(Duration.ofMillis(40), Duration.ofMillis(150)).setPartitionCount(12);
+    if (variant == Variant.SLOW_DISK) {
+      options.setEmulateDisks(true);
+    }
   }
 
   @Override
   public void injectFaults(LocalCluster cluster, CheckRun run) throws IOException {
-    applyLoad(run);
+    String site = run.waitForActiveSite();
+    if (variant == Variant.SLOW_DISK) {
+      cluster.slowDown(site, Slowdown.Resource.DISK, SLOW_SYNC_DELAY);
+    }
+    if (variant != Variant.AFTER_FAILOVER) {
+      applyLoad(run);
+      return;
+    }
+    Baseline baseline = runWithLoad(run, site, OverloadScenario::measureBaseline);
+    cluster.kill(site);
+    List<String> otherSites = new ArrayList<>(run.getDeployment().getSites());
+    otherSites.remove(site);
+    String newSite = run.getReports().waitForActiveSite(otherSites);
+    cluster.start(site);
+    runWithLoad(run, newSite, meter -> applyOverload(meter, newSite, baseline));
+    cluster.waitUntilReady(site);
   }
 
-  /** Runs the scenario on any deployment. */
+  /** Runs the plain variant on any deployment. */
   public void applyLoad(CheckRun run) throws IOException {
     String site = run.waitForActiveSite();
+    runWithLoad(run, site, meter -> applyOverload(meter, site, measureBaseline(meter)));
+  }
+
+  private static Baseline measureBaseline(LoadMeter meter) throws IOException {
+    meter.load().setConcurrency(SATURATING_WORKFLOW_COUNT);
+    double saturationRate = measureSaturation(meter);
+    meter.run().addMeasurement("saturation throughput", saturationRate, "steps/s");
+    meter.load().setRate(MODERATE_LOAD_FACTOR * saturationRate);
+    meter.measureRates("settling", 2);
+    return new Baseline(saturationRate, meter.measureLatency("before the overload"));
+  }
+
+  private Baseline applyOverload(LoadMeter meter, String site, Baseline baseline)
+      throws IOException {
+    CheckRun run = meter.run();
+    double moderateRate = MODERATE_LOAD_FACTOR * baseline.saturationRate();
+    meter.load().setRate(OVERLOAD_FACTOR * baseline.saturationRate());
+    measureOverload(run, meter, baseline.saturationRate());
+    meter.load().setRate(moderateRate);
+    measureRecovery(run, meter, baseline.p99Millis());
+    for (Interference interference : Interference.values()) {
+      interference.runDuring(
+          run, site, moderateRate, () -> meter.measureLatency("beside " + interference));
+      meter.measureRates("settling", 1);
+    }
+    return baseline;
+  }
+
+  /** Runs {@code phase} with workers at {@code site}, and then checks the load's results. */
+  @CanIgnoreReturnValue
+  private Baseline runWithLoad(CheckRun run, String site, Phase phase) throws IOException {
     long failoverVersion = getFailoverVersion(run, site);
     Deployment deployment = run.getDeployment();
     AdjustableLoad load =
         new AdjustableLoad(deployment.getAddresses(site), deployment.namespace(), pollerCount);
+    Baseline baseline;
     try (load) {
-      LoadMeter meter = new LoadMeter(run, load);
-      load.setConcurrency(SATURATING_WORKFLOW_COUNT);
-      double saturationRate = measureSaturation(meter);
-      run.addMeasurement("saturation throughput", saturationRate, "steps/s");
-      double moderateRate = MODERATE_LOAD_FACTOR * saturationRate;
-      load.setRate(moderateRate);
-      meter.measureRates("settling", 2);
-      double baselineMillis = meter.measureLatency("before the overload");
-      load.setRate(OVERLOAD_FACTOR * saturationRate);
-      measureOverload(run, meter, saturationRate);
-      load.setRate(moderateRate);
-      measureRecovery(run, meter, baselineMillis);
-      for (Interference interference : Interference.values()) {
-        interference.runDuring(
-            run, site, moderateRate, () -> meter.measureLatency("beside " + interference));
-        meter.measureRates("settling", 1);
-      }
+      baseline = phase.applyLoad(new LoadMeter(run, load));
     }
     load.getFailures().forEach(run::addError);
     run.addCount("repeated steps of the load", load.getRepeatedStepCount());
@@ -99,6 +152,7 @@ public record OverloadScenario(Duration duration, int pollerCount) implements Sc
     if (getFailoverVersion(run, site) != failoverVersion) {
       run.addError("the load caused a failover from " + site);
     }
+    return baseline;
   }
 
   /** Continues while the JIT compiler still raises the throughput. */
@@ -145,6 +199,14 @@ public record OverloadScenario(Duration duration, int pollerCount) implements Sc
 
   private static long getFailoverVersion(CheckRun run, String site) throws IOException {
     return run.getReports().describeNamespace(site).getNamespace().getFailoverVersion();
+  }
+
+  /** The throughput at saturation, and the step p99 at a moderate load. */
+  private record Baseline(double saturationRate, double p99Millis) {}
+
+  private interface Phase {
+    /** Returns the baseline that the phase has measured or used. */
+    Baseline applyLoad(LoadMeter meter) throws IOException;
   }
 
   private record LoadMeter(CheckRun run, AdjustableLoad load) {
