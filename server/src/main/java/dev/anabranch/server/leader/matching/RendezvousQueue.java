@@ -62,6 +62,8 @@ final class RendezvousQueue {
 
   private boolean isRefillScheduled;
   private boolean isAnnouncing;
+  private boolean isStickyQueue;
+  private @Nullable NodeId lastFetchingNode;
 
   /**
    * Expired and dropped hints. A leader with many lanes does not renew all, so their tasks can
@@ -104,9 +106,9 @@ final class RendezvousQueue {
     offer.getWithdrawnHintsList().forEach(hints::removeHint);
     long nowNanos = context.getNowNanos();
     offer.getHintsList().forEach(hint -> countMissingHints(hints.addHint(hint, nowNanos) ? 0 : 1));
-    if (isAbandoned
-        && idleNodes.isEmpty()
-        && offer.getHintsList().stream().anyMatch(this::isSticky)) {
+    boolean hasStickyHints = offer.getHintsList().stream().anyMatch(this::isSticky);
+    isStickyQueue |= hasStickyHints;
+    if (isAbandoned && idleNodes.isEmpty() && hasStickyHints) {
       redirectStickyTasks();
     }
     assignTasks();
@@ -120,6 +122,7 @@ final class RendezvousQueue {
   /** Returns tasks for {@code node}, and lists it as idle if they do not fill its polls. */
   TaskBatch fetchTasks(NodeId node, FetchTasksRequest request) {
     isAbandoned = false;
+    lastFetchingNode = node;
     updateSettings();
     updateRateLimit(request);
     TaskBatch batch = takeBatch(request.getIdlePollCount());
@@ -262,7 +265,7 @@ final class RendezvousQueue {
           });
     }
     if (!hints.isEmpty() && !isAnnouncing) {
-      announceTasks(ANNOUNCE_BACKOFF.minDelay());
+      announceTasks(ANNOUNCE_BACKOFF.minDelay(), findStickyWorkerNode());
     }
     reloadMissingHints();
   }
@@ -329,8 +332,18 @@ final class RendezvousQueue {
     }
   }
 
-  /** Tells every node of the site that tasks wait here, and repeats that while they do. */
-  private void announceTasks(Duration interval) {
+  private @Nullable NodeId findStickyWorkerNode() {
+    boolean isLive =
+        lastFetchingNode != null && context.topology().getLiveNodes().contains(lastFetchingNode);
+    return isLive && isStickyQueue ? lastFetchingNode : null;
+  }
+
+  /**
+   * Tells every node of the site that tasks wait here, and repeats that while they do. A sticky
+   * queue has one worker, which is mostly between two polls. If its {@code workerNode} confirms
+   * that, the other nodes get only the repetitions.
+   */
+  private void announceTasks(Duration interval, @Nullable NodeId workerNode) {
     int expiredCount = hints.removeExpiredHints(context.getNowNanos());
     hasExpiredHints |= expiredCount > 0;
     countMissingHints(expiredCount);
@@ -341,6 +354,22 @@ final class RendezvousQueue {
       return;
     }
     TaskAnnouncement announcement = createAnnouncement(interval);
+    CompletableFuture<Boolean> hasPollers =
+        workerNode == null
+            ? announceToSite(announcement)
+            : announceToNode(workerNode, announcement)
+                .thenComposeAsync(
+                    result ->
+                        result
+                            ? CompletableFuture.completedFuture(true)
+                            : announceToSite(announcement),
+                    loop);
+    Futures.handleSuccess(
+        hasPollers, result -> loop.execute(() -> finishAnnouncement(result, interval)));
+  }
+
+  /** Returns whether a live node has a recent poller. */
+  private CompletableFuture<Boolean> announceToSite(TaskAnnouncement announcement) {
     CompletableFuture<Boolean> hasPollers = CompletableFuture.completedFuture(false);
     Topology topology = context.topology();
     List<NodeId> liveNodes = topology.getLiveNodes();
@@ -349,18 +378,19 @@ final class RendezvousQueue {
     Set<NodeId> nodes = new TreeSet<>(topology.getNodes(topology.getLocalNode().site()));
     nodes.addAll(liveNodes);
     for (NodeId node : nodes) {
-      CompletableFuture<Boolean> nodeHasPollers =
-          context
-              .transport()
-              .call(
-                  node, MatchingMethods.ANNOUNCE_TASKS, announcement, MatchingMethods.CALL_TIMEOUT)
-              .handle((response, failure) -> failure == null && response.getHasRecentPoller());
+      CompletableFuture<Boolean> nodeHasPollers = announceToNode(node, announcement);
       if (liveNodes.contains(node)) {
         hasPollers = hasPollers.thenCombine(nodeHasPollers, Boolean::logicalOr);
       }
     }
-    Futures.handleSuccess(
-        hasPollers, result -> loop.execute(() -> finishAnnouncement(result, interval)));
+    return hasPollers;
+  }
+
+  private CompletableFuture<Boolean> announceToNode(NodeId node, TaskAnnouncement announcement) {
+    return context
+        .transport()
+        .call(node, MatchingMethods.ANNOUNCE_TASKS, announcement, MatchingMethods.CALL_TIMEOUT)
+        .handle((response, failure) -> failure == null && response.getHasRecentPoller());
   }
 
   private TaskAnnouncement createAnnouncement(Duration interval) {
@@ -389,7 +419,7 @@ final class RendezvousQueue {
         () -> {
           updateSettings();
           assignTasks();
-          announceTasks(nextInterval);
+          announceTasks(nextInterval, null);
         });
   }
 
