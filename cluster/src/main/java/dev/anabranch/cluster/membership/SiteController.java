@@ -65,6 +65,7 @@ final class SiteController implements GroupLeader {
   private final String site;
   private final MemberTracker tracker;
   private final Rebalancer rebalancer;
+  private final SwapScheduler swapScheduler;
   private final SlowNodeDetector slowNodeDetector;
   private final LostPartitionDetector lostPartitionDetector;
   private final RandomGenerator random;
@@ -101,6 +102,7 @@ final class SiteController implements GroupLeader {
             tracker,
             view,
             context.hasLease());
+    this.swapScheduler = new SwapScheduler(clock, tracker, site, hasLease);
     this.slowNodeDetector = new SlowNodeDetector(context.clock(), tracker);
     this.lostPartitionDetector = new LostPartitionDetector(tracker);
     this.stagedState = state;
@@ -294,6 +296,7 @@ final class SiteController implements GroupLeader {
       updateSlowNodes();
       updateLeavingNodes();
       recordMove();
+      swapScheduler.planRound(stagedState).ifPresent(this::stageState);
     } else if (view.getSiteGroups().stream().allMatch(group -> tracker.findReport(group) != null)) {
       LOG.info("Site {} is founded", site);
       stageState(
