@@ -38,7 +38,10 @@ public interface LeaderSession extends KeyValueWriter, PageWriter {
 
   boolean isOpen();
 
-  /** Closes this session. The node opens the next one if it still leads the group. */
+  /**
+   * Closes this session after the current task, and proposes none of its staged or later writes.
+   * The node opens the next one if it still leads the group.
+   */
   void reopen();
 
   /** Runs {@code task} once, just before the next proposal is sealed. Its writes join that one. */

@@ -46,6 +46,7 @@ final class ReplicaSession implements LeaderSession {
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private volatile boolean isOpen = true;
+  private boolean isDiscarded;
 
   ReplicaSession(Replica replica, long epoch) {
     this.replica = replica;
@@ -75,9 +76,8 @@ final class ReplicaSession implements LeaderSession {
 
   @Override
   public void reopen() {
-    if (isOpen()) {
-      replica.getSessions().closeSession();
-      replica.requestCycle();
+    if (prepareStaging()) {
+      isDiscarded = true;
     }
   }
 
@@ -174,14 +174,22 @@ final class ReplicaSession implements LeaderSession {
   }
 
   boolean hasStagedWork() {
-    return !stagedWrites.isEmpty() || !proposalTasks.isEmpty() || !stagedWaiters.isEmpty();
+    return isDiscarded
+        || !stagedWrites.isEmpty()
+        || !proposalTasks.isEmpty()
+        || !stagedWaiters.isEmpty();
   }
 
   void proposeStagedWrites(ReplicatedLog replicatedLog) {
-    while (!proposalTasks.isEmpty()) {
+    while (!isDiscarded && !proposalTasks.isEmpty()) {
       proposalTasks.peek().run();
       // While it is still queued, the task's own awaitCommit cannot find the session idle.
       proposalTasks.remove();
+    }
+    if (isDiscarded) {
+      replica.getSessions().closeSession();
+      replica.requestCycle();
+      return;
     }
     boolean hasWrites = !stagedWrites.isEmpty();
     if (hasWrites) {

@@ -32,6 +32,14 @@ public sealed interface FoldFailure {
     }
   }
 
+  /** An earlier change of the workflow has failed on this node; see {@link WorkflowFailures}. */
+  record FailedChange(String reason) implements FoldFailure {
+    @Override
+    public String formatReason() {
+      return reason;
+    }
+  }
+
   /** A read of the workflow's rows has failed with {@code message}. */
   record UnreadableRows(String message) implements FoldFailure {
     @Override

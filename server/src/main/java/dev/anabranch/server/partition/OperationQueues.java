@@ -48,6 +48,7 @@ public final class OperationQueues {
   private final PartitionContext context;
   private final WorkflowCache cache;
   private final WorkflowWriter writer;
+  private final WorkflowFailures failures;
   private final Map<WorkflowKey, WorkflowQueue> queues = new LinkedHashMap<>();
   private Consumer<WorkflowEntry> rebuildRequestHandler = _ -> {};
   private int operationCount;
@@ -99,11 +100,16 @@ public final class OperationQueues {
   }
 
   OperationQueues(
-      LeaderSession session, PartitionContext context, WorkflowCache cache, WorkflowWriter writer) {
+      LeaderSession session,
+      PartitionContext context,
+      WorkflowCache cache,
+      WorkflowWriter writer,
+      WorkflowFailures failures) {
     this.session = session;
     this.context = context;
     this.cache = cache;
     this.writer = writer;
+    this.failures = failures;
   }
 
   /** {@code handler} must rebuild or quarantine the entry, and then call {@link #resumeQueue}. */
@@ -226,7 +232,10 @@ public final class OperationQueues {
     running = true;
     try {
       operation.run(entry, occurrences);
-    } catch (RuntimeException | Error e) {
+    } catch (RuntimeException e) {
+      failures.quarantineWorkflow(entry.getKey(), e);
+      operation.result.completeExceptionally(Failures.createSessionClosedError());
+    } catch (Error e) {
       context.getRuntime().halt("an operation on workflow " + entry.getKey() + " failed", e);
     } finally {
       running = false;

@@ -50,6 +50,7 @@ public final class TransitionPipeline {
   private final WriteLease lease;
   private final OperationQueues queues;
   private final WorkflowWriter writer;
+  private final WorkflowFailures failures;
   private final List<DecisionHook> hooks = new ArrayList<>();
 
   TransitionPipeline(
@@ -57,13 +58,15 @@ public final class TransitionPipeline {
       PartitionContext context,
       ReplicationServices replication,
       OperationQueues queues,
-      WorkflowWriter writer) {
+      WorkflowWriter writer,
+      WorkflowFailures failures) {
     this.session = session;
     this.context = context;
     this.replication = replication;
     this.lease = replication.lease();
     this.queues = queues;
     this.writer = writer;
+    this.failures = failures;
   }
 
   void addHook(DecisionHook hook) {
@@ -154,8 +157,9 @@ public final class TransitionPipeline {
         if (entry.getElementCount() > StateSizeLimit.MAX_ELEMENT_COUNT) {
           StateSizeLimit.checkElementCount(update.getDecision(), entry::countStateElements);
         }
-        // The lease can end while the handler runs. After this check nothing may fail.
+        // The lease can end while the handler runs. After these checks nothing may fail.
         lease.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
+        failures.checkDecision(entry.getKey(), update.getDecision());
       }
     } catch (RuntimeException e) {
       ApiException failure = Failures.reportFailure(entry.getKey(), e);

@@ -45,6 +45,7 @@ public final class WorkflowStore implements Partition {
   private final HistoryPacker packer;
   private final HeadWriter headWriter;
   private final WorkflowWriter writer;
+  private final WorkflowFailures failures;
   private final HeadOperations heads;
   private final OperationQueues queues;
   private final TransitionPipeline pipeline;
@@ -77,11 +78,12 @@ public final class WorkflowStore implements Partition {
     packer = new HistoryPacker(session, context, allocator);
     headWriter = new HeadWriter(session, context, cache, timerIndex, slots, packer);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
-    writer.addListener((change, _) -> context.getStepMetrics().recordOutcomes(change));
+    failures = new WorkflowFailures(session, context);
+    addStateListener((change, _) -> context.getStepMetrics().recordOutcomes(change));
     heads = new HeadOperations(session, writer, headWriter);
-    queues = new OperationQueues(session, context, cache, writer);
+    queues = new OperationQueues(session, context, cache, writer, failures);
     holds = new UpdateHolds(session);
-    pipeline = new TransitionPipeline(session, context, replication, queues, writer);
+    pipeline = new TransitionPipeline(session, context, replication, queues, writer, failures);
     timerService = new TimerService(this, timerIndex);
     historyReader = new HistoryReader(this);
     loadQueue = new LoadQueue(session, context, cache);
@@ -210,6 +212,10 @@ public final class WorkflowStore implements Partition {
     return writer;
   }
 
+  public WorkflowFailures getFailures() {
+    return failures;
+  }
+
   public HistoryPacker getPacker() {
     return packer;
   }
@@ -333,6 +339,6 @@ public final class WorkflowStore implements Partition {
 
   @Override
   public void addStateListener(StateListener listener) {
-    writer.addListener(listener);
+    writer.addListener(failures.guardListener(listener));
   }
 }

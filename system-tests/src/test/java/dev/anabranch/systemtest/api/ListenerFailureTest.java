@@ -1,58 +1,117 @@
 package dev.anabranch.systemtest.api;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.anabranch.systemtest.fixture.ThreeSiteFixture.catchApiException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.node.Node;
-import dev.anabranch.simulator.client.ApiChannel;
-import dev.anabranch.simulator.environment.SimulationFailure;
+import dev.anabranch.server.partition.context.StateChange;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.simulator.worker.Step;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A defect in the indexing of one workflow's transition must stop only that workflow. */
 class ListenerFailureTest {
+  private static final String FAULTY_ID = "faulty";
+  private static final String DEFECT_MESSAGE = "injected defect";
+  private static final ScenarioOptions ONE_PARTITION =
+      ScenarioOptions.DEFAULT.withPartitionCount(1);
+
+  private boolean hasDefect = true;
+  private int failureCount;
+
   @Test
-  @ExpectedToFail(
-      value = "An exception from a state listener halts the node",
-      withExceptions = SimulationFailure.class)
   void otherWorkflowsContinue() throws ReflectiveOperationException {
     Scenario scenario =
-        Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1));
-    SimulatedNode node = scenario.getNodes().getFirst();
-    node.getMachine().killProcess();
-    node.start();
-    scenario.waitUntil("the node's start", () -> node.findNode() != null);
-    getPartitionHost(node.findNode())
-        .attachService(
-            partition -> {
-              partition.addStateListener(
-                  (change, _) -> checkState(!change.key().workflowId().equals("faulty")));
-              return (GroupLeader) () -> {};
-            });
-    ScenarioClient client = scenario.getSite("east").getClient();
-    client.awaitActive();
+        Scenario.start(ONE_PARTITION.withSites(List.of("east")).withNodesPerSite(1));
+    ScenarioClient client = injectDefect(scenario, "east");
 
-    client
-        .getChannel()
-        .sendCall(
-            WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
-            scenario
-                .getRequests()
-                .createStart("faulty", scenario.getScripts().registerScript(List.of())),
-            ApiChannel.CALL_TIMEOUT);
-    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(catchApiException(() -> client.startWorkflow(FAULTY_ID)))
+        .returns(Code.FAILED_PRECONDITION, ApiException::getCode)
+        .hasMessageContainingAll("quarantined", DEFECT_MESSAGE);
 
-    assertThat(client.startWorkflow("healthy")).isNotEmpty();
+    runHealthyWorkflow(client);
+    assertThat(client.listRuns()).hasSize(1);
+    assertThat(failureCount).isOne();
+  }
+
+  /** A timer repeats its transition without any client. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workflowWithAFailingTimerCanBeTerminated(boolean failsAtTermination)
+      throws ReflectiveOperationException {
+    Scenario scenario =
+        Scenario.start(ONE_PARTITION.withSites(List.of("east")).withNodesPerSite(3));
+    hasDefect = false;
+    ScenarioClient client = injectDefect(scenario, "east");
+    String runId = client.startWorkflow(FAULTY_ID, new Step.Sleep(Duration.ofSeconds(5)));
+    scenario.runFor(Duration.ofSeconds(2));
+    hasDefect = true;
+    scenario.runFor(Duration.ofSeconds(30));
+
+    runHealthyWorkflow(client);
+    assertThat(failureCount).isBetween(1, 3);
+    assertThat(client.getHistory(FAULTY_ID, runId))
+        .noneMatch(HistoryEvent::hasTimerFiredEventAttributes);
+
+    hasDefect = failsAtTermination;
+    client.terminateWorkflow(FAULTY_ID);
+    hasDefect = false;
+    assertThat(client.describeRun(FAULTY_ID, runId).getWorkflowExecutionInfo().getStatus())
+        .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    client.startWorkflow(FAULTY_ID, Step.runActivity());
+    client.awaitResult(FAULTY_ID);
+    scenario.finish();
+  }
+
+  private static void runHealthyWorkflow(ScenarioClient client) {
+    client.startWorkflow("healthy", Step.runActivity());
+    client.awaitResult("healthy");
+  }
+
+  /** Restarts the site with a listener that throws, and starts a worker at east. */
+  private ScenarioClient injectDefect(Scenario scenario, String siteName)
+      throws ReflectiveOperationException {
+    scenario
+        .getScheduler()
+        .getLog()
+        .failOnErrors(error -> DEFECT_MESSAGE.equals(error.getMessage()));
+    SimulatedSite site = scenario.getSite(siteName);
+    site.killNodes();
+    for (SimulatedNode node : site.getNodes()) {
+      node.start();
+      scenario.waitUntil("the node's start", () -> node.findNode() != null);
+      getPartitionHost(node.findNode())
+          .attachService(
+              partition -> {
+                partition.addStateListener((change, _) -> checkChange(change));
+                return (GroupLeader) () -> {};
+              });
+    }
+    scenario.getSite("east").getClient().awaitActive();
+    scenario.getSite("east").startWorker();
+    return site.getClient();
+  }
+
+  private void checkChange(StateChange change) {
+    boolean isFaulty = change.key().workflowId().equals(FAULTY_ID) && hasDefect;
+    failureCount += isFaulty ? 1 : 0;
+    checkState(!isFaulty, DEFECT_MESSAGE);
   }
 
   private static PartitionHost getPartitionHost(Node node) throws ReflectiveOperationException {

@@ -1,11 +1,14 @@
 package dev.anabranch.server.partition.context;
 
+import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.metrics.RollbackCounters;
 import dev.anabranch.server.partition.store.WorkflowKey;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the partitions of one node share. Thread-safe. */
@@ -53,6 +56,7 @@ public final class PartitionContext {
   private final MemoryBudget switchBudget =
       new MemoryBudget(PartitionContext.MAX_SALVAGEABLE_BYTES);
   private final MemoryBudget rebuildBudget;
+  private final Map<GroupId, Map<WorkflowKey, String>> failureReasons = new ConcurrentHashMap<>();
   private final AtomicInteger sessionCount = new AtomicInteger();
 
   public PartitionContext(
@@ -189,6 +193,11 @@ public final class PartitionContext {
 
   public PacingBudget getPacingBudget() {
     return pacingBudget;
+  }
+
+  /** Returns why workflows of {@code partition} have failed. The map outlives its sessions. */
+  public Map<WorkflowKey, String> getFailureReasons(GroupId partition) {
+    return failureReasons.computeIfAbsent(partition, _ -> new ConcurrentHashMap<>());
   }
 
   public void addSessions(int count) {
