@@ -4,9 +4,11 @@ import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.MemberState;
+import dev.anabranch.protocol.membership.NodeName;
 import dev.anabranch.protocol.membership.Placement;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
+import dev.anabranch.protocol.membership.SiteStateOrBuilder;
 import dev.anabranch.protocol.membership.SlowNode;
 import dev.anabranch.protocol.membership.SlowResource;
 import java.util.Comparator;
@@ -39,10 +41,12 @@ final class SiteStates {
     if (!options.restore().getBackupId().isEmpty()) {
       state.setRestore(options.restore());
     }
+    int voterCount =
+        options.sites().size() == 1 ? getMetadataVoterCount(state) : GLOBAL_VOTERS_PER_SITE;
     for (SiteMembers site : options.sites()) {
       List<String> voters =
           PlacementPlanner.planMetadataVoters(
-              options.getConfiguredMembers(site.getSite()), List.of(), GLOBAL_VOTERS_PER_SITE);
+              options.getConfiguredMembers(site.getSite()), List.of(), voterCount);
       state.addAllGlobalFounders(WireNames.encodeNodes(createNodeIds(site.getSite(), voters)));
     }
     return updatePlacements(state.build());
@@ -51,7 +55,7 @@ final class SiteStates {
   /** Returns {@code state} with the placements that suit its members. */
   static SiteState updatePlacements(SiteState state) {
     List<Member> members = state.getMembersList();
-    int voterCount = Math.max(GLOBAL_VOTERS_PER_SITE, state.getReplicaCount());
+    int voterCount = getMetadataVoterCount(state);
     List<String> voters =
         PlacementPlanner.planMetadataVoters(
             members, state.getMetadata().getNodesList(), voterCount);
@@ -107,9 +111,14 @@ final class SiteStates {
 
   /**
    * Returns the most global voters that a site can have, so that the loss of any minority of the
-   * sites leaves a majority of the voters. Sites of three, one and one nodes have one each.
+   * sites leaves a majority of the voters. Sites of three, one and one nodes have one each. The
+   * only site has no other voters to rely on, so it tolerates as many lost nodes as its partitions.
    */
   private static int getGlobalVoterLimit(SiteState state) {
+    if (state.getRemoteSitesCount() == 0
+        && state.getGlobalFoundersList().stream().map(NodeName::getSite).distinct().count() == 1) {
+      return getMetadataVoterCount(state);
+    }
     List<Long> nodeCounts =
         Stream.concat(
                 Stream.of(state.getMembersList()),
@@ -125,6 +134,10 @@ final class SiteStates {
       }
     }
     return 1;
+  }
+
+  private static int getMetadataVoterCount(SiteStateOrBuilder state) {
+    return Math.max(GLOBAL_VOTERS_PER_SITE, state.getReplicaCount());
   }
 
   private static boolean isDead(SiteState state, String name) {

@@ -57,23 +57,21 @@ final class AwaitedNodeTest {
 
   @Test
   void namesTheAwaitedGlobalVotersOfASiteWithFiveReplicas() {
-    restartWithoutTwoGlobalVoters();
+    restartWithoutGlobalVoters(3);
 
-    assertThat(east.getClient().describeNamespace().getNodeWaitsList())
-        .anyMatch(wait -> wait.contains("--accept-data-loss"));
+    assertThatThrownBy(east.getClient()::describeNamespace)
+        .hasMessageContainingAll("the global metadata group", "--accept-data-loss");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The global group has at most three voters per site",
-      withExceptions = AssertionError.class)
   void siteWithFiveReplicasSurvivesTwoLostDisks() {
-    restartWithoutTwoGlobalVoters();
+    restartWithoutGlobalVoters(2);
 
     assertThat(east.getClient().describeNamespace().getRecoveringPartitionCount()).isZero();
+    runWorkflows(east, "after");
   }
 
-  private void restartWithoutTwoGlobalVoters() {
+  private void restartWithoutGlobalVoters(int lostCount) {
     startScenario(
         ScenarioOptions.DEFAULT
             .withSites(List.of("east"))
@@ -86,7 +84,7 @@ final class AwaitedNodeTest {
                 node ->
                     node.findNode().getReplicaHost().getStatuses().stream()
                         .anyMatch(status -> status.group().equals(GroupId.GLOBAL_METADATA)))
-            .limit(2)
+            .limit(lostCount)
             .toList();
     for (SimulatedNode node : voters) {
       node.getMachine().killProcess();
