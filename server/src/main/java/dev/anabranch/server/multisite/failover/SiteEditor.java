@@ -180,27 +180,33 @@ final class SiteEditor {
     }
   }
 
-  /** Removes {@code site} from every replicated namespace, until it registers with new disks. */
+  /**
+   * Removes {@code site} from every replicated namespace, until it registers with new disks. A
+   * namespace that is active there and has no running site to move to keeps it, until a repetition.
+   */
   void retireSite(DirectoryChange change, String site) {
     NamespaceEditor.checkKnownSite(deploymentSites, site);
     SiteRecord record = change.getBase().getSite(site);
-    if (record.getRetired()) {
-      return;
-    }
-    if (!monitor.hasLapsed(site, Duration.ZERO)) {
+    if (!record.getRetired() && !monitor.hasLapsed(site, Duration.ZERO)) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
           "Site "
               + site
               + " is not known to be down. Stop all its nodes, wait until its lease has expired, and repeat the command.");
     }
-    change.putSite(record.toBuilder().setRetired(true).build());
+    if (!record.getRetired()) {
+      change.putSite(record.toBuilder().setRetired(true).build());
+    }
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (!namespace.getReplicated() || !namespace.getSitesList().contains(site)) {
         continue;
       }
       if (namespace.getActiveSite().equals(site)
           || namespace.getPendingFailover().getTargetSite().equals(site)) {
+        if (namespace.getSitesList().stream()
+            .allMatch(other -> other.equals(site) || monitor.hasLapsed(other, Duration.ZERO))) {
+          continue;
+        }
         throw new ApiException(
             Code.FAILED_PRECONDITION,
             "Namespace %s is active at site %s or is moving there. Fail it over first."
