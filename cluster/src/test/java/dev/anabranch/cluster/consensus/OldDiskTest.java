@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With default settings, a restarted replica counts only on proof. */
 class OldDiskTest extends OldDiskFixture {
@@ -417,6 +418,29 @@ class OldDiskTest extends OldDiskFixture {
 
     cluster.startNode(lostNode);
     cluster.verifyConvergence();
+  }
+
+  /** The restarted voters have the disks of a power cut in which the missing one had lagged. */
+  @Test
+  @ExpectedToFail(
+      value = "The global group assumes that only one site's disks are old at once",
+      withExceptions = AssertionError.class)
+  void globalGroupWaitsIfOldDisksAtTwoSitesAndTheMissingVoterAreAMajority() {
+    startGlobalCluster();
+    List<NodeId> revertedNodes =
+        Stream.concat(WEST_NODES.stream(), Stream.of(CENTRAL_NODES.getLast())).toList();
+    List<VirtualDisk.Image> images = copyDisks(revertedNodes);
+    Stream.concat(NODES.stream(), Stream.of(CENTRAL_NODES.get(1)))
+        .forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+
+    GLOBAL_VOTERS.forEach(node -> cluster.getMachine(node).cutPower());
+    restoreDisks(revertedNodes, images);
+    NodeId missingNode = CENTRAL_NODES.getFirst();
+    GLOBAL_VOTERS.stream().filter(node -> !node.equals(missingNode)).forEach(cluster::startNode);
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+
+    assertThat(isRecovering(INTACT, GroupId.GLOBAL_METADATA)).isTrue();
   }
 
   /** The last writes are on one site, whose disks are reverted, and on the two missing voters. */

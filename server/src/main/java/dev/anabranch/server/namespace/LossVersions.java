@@ -8,14 +8,21 @@ import java.util.List;
 
 /** The failover versions of a namespace whose activation can have lacked confirmed history. */
 public final class LossVersions {
+  /** How many recent failovers a namespace record keeps. */
+  public static final int MAX_RECENT_FAILOVER_COUNT = 200;
+
   /** A scan that a later loss has interrupted is assumed to have ended after this time. */
   private static final Duration MAX_SCAN_DURATION = Duration.ofDays(7);
 
   private LossVersions() {}
 
-  /** The only site of a namespace can be restored from a backup that it took as a standby. */
+  /**
+   * The only site of a namespace can be restored from a backup that it took as a standby. A full
+   * list of failovers can have lost the record of its move.
+   */
   public static boolean canHaveStandbyData(NamespaceRecord namespace) {
     return namespace.getReplicated()
+        || namespace.getFailoversCount() >= MAX_RECENT_FAILOVER_COUNT
         || namespace.getFailoversList().stream()
             .anyMatch(failover -> !failover.getSourceSite().equals(namespace.getActiveSite()));
   }

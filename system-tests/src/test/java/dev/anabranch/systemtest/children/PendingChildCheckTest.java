@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West is the only site that remains, and one of its partitions has lagged behind the other. */
 class PendingChildCheckTest extends ThreeSiteFixture {
@@ -71,6 +72,23 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     finishScenario();
     east.getClient().failOverGracefully();
     assertSignalsArriveOnce(east);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A standby purges a deleted sender although it lacks the effect of its message",
+      withExceptions = AssertionError.class)
+  void signalsOfDeletedSendersArriveAfterADeclaration() {
+    sendSignalsWhileAPartitionLags();
+    PARENT_IDS.forEach(id -> deleteRun(east, id, ""));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    declareOtherSitesLost();
+    west.getClient().awaitActive();
+    west.startWorker();
+    scenario.runFor(Duration.ofSeconds(90));
+
+    assertEachReceiverHasOneSignal(west);
   }
 
   @Test
@@ -186,6 +204,10 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     site.startWorker();
     PARENT_IDS.forEach(id -> site.getClient().awaitResult(id));
     scenario.runFor(Duration.ofSeconds(10));
+    assertEachReceiverHasOneSignal(site);
+  }
+
+  private static void assertEachReceiverHasOneSignal(SimulatedSite site) {
     for (String id : PARENT_IDS) {
       assertThat(site.getClient().getHistory("receiver-of-" + id, ""))
           .as("the signals from %s", id)

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.LossVersions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -46,6 +47,18 @@ class FailoverEditorTest {
         .first()
         .extracting(FailoverRecord::getTargetSite)
         .isEqualTo("west");
+  }
+
+  @Test
+  void namespaceIsScannedAfterALossAlthoughTheRecordOfItsMoveIsRemoved() {
+    namespace.setActiveSite("west");
+    addFailover(FAILOVER_KIND_GRACEFUL, "east");
+    for (int count = 0; count < 300; count++) {
+      addFailover(FAILOVER_KIND_GRACEFUL, "west");
+    }
+
+    assertThat(namespace.getFailoversList()).noneMatch(move -> move.getSourceSite().equals("east"));
+    assertThat(LossVersions.canHaveStandbyData(namespace.build())).isTrue();
   }
 
   private void addFailover(FailoverKind kind, String sourceSite) {
