@@ -26,6 +26,18 @@ The server applies `since_time`, and the command prints each page. `Reconciliati
 
 **Cost:** up to 32 MiB of heap per node during a listing. A listing can end with an empty page. If one node's long forks exceed that cache, about 500,000 lost steps, their histories are read again.
 
+## Measured
+
+On shared cores at a load average of 50 to 65, where the command needed 1.8 s to start and fail to connect.
+
+| Case | First line, s | All, s |
+| --- | --- | --- |
+| The tester's four tails, 4,021 records. `rollback steps` took 4.5 s | | 7.5, against over 150 |
+| 102,992 records in 24 partitions on three nodes: 100,000 rival starts, and eight tails of about 700 steps | 3.7; 2.9; 3.0 | 18.5; 22.0; 12.4 |
+| The same, with a node killed after the first line | 2.3 | 10.5 |
+
+The concurrent reads of `rollback steps` were not timed on a large site.
+
 ## Tests
 
 `RollbackPagingTest`. With the listing ID, the selection of partitions or the retry removed, the case for each fails. The simulator and `check` missed it because their tails have few steps, and they count no reads.

@@ -7,6 +7,13 @@ The failover's probe also polled statuses that contained all activations, which 
 
 **Fix.** `LagWindowStarts` computes the limits of all versions once after each activation, in time that follows the activations' size. The probe asks for a status without them.
 
+| CPU seconds of three nodes per graceful failover, 128 partitions; one run each on shared cores | Moves 11-20 | 41-50 | 91-100 | 121-130 |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 1.7 | 3.5 | 7.9 | |
+| With the fix | 1.7 | 1.9 | 3.3 | 3.8, in another run |
+
+The remaining profile is flat. Most of it is the periodic exchange, which lists every log.
+
 **Not changed.** The stored activations, `namespace describe` and a report's gaps stay quadratic: 5,000 watermarks per partition after 100 failovers. Removing old logs would end that, but a fence, a restore and a late tail all rely on their watermarks.
 
 **Test.** `LagWindowStartsTest` equates the index with the plain form on 500 seeds. The simulator missed it because its runs have few failovers and measure no CPU time.
