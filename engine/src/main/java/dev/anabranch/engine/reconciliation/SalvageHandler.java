@@ -65,6 +65,19 @@ public final class SalvageHandler {
                     || findByInput(state, activity, steps).isPresent());
   }
 
+  /** Returns the steps of pending activities whose results are omitted, in their order of use. */
+  public static List<CompletedStep> listAwaitedResults(WorkflowState state, RolledBackSteps steps) {
+    List<CompletedStep> awaitedSteps = new ArrayList<>();
+    for (PendingActivity activity : state.getRun().getActivitiesList()) {
+      Optional.ofNullable(findByPosition(state.getRun(), activity, steps))
+          .or(() -> findByInput(state, activity, steps))
+          .filter(CompletedStep::getResultOmitted)
+          .ifPresent(awaitedSteps::add);
+    }
+    awaitedSteps.sort(OUTCOME_ORDER);
+    return awaitedSteps;
+  }
+
   /** Salvages without regard to pending inputs. */
   public static void salvageSteps(Decision decision, RolledBackSteps steps) {
     salvageSteps(decision, steps, null);
@@ -73,7 +86,8 @@ public final class SalvageHandler {
   /**
    * Ends each pending activity for which {@code steps} has an outcome, in the order of the
    * outcomes. One that followed a pending input waits for it while the activity's timeouts allow,
-   * because the run could otherwise take another path, or close before it has all inputs.
+   * because the run could otherwise take another path, or close before it has all inputs. It also
+   * waits for an omitted result, its own or an earlier one.
    *
    * @param minPendingOriginId a lower bound on the origins of the pending inputs, if there are any
    */
@@ -87,7 +101,13 @@ public final class SalvageHandler {
       }
     }
     matches.sort(Comparator.comparing(Match::step, OUTCOME_ORDER));
-    matches.forEach(match -> salvageOrWait(decision, match, steps.tree(), minPendingOriginId));
+    boolean awaitsResult = false;
+    for (Match match : matches) {
+      awaitsResult |= match.step().getResultOmitted();
+      if (!awaitsResult || !tryKeepPending(decision, match.activity())) {
+        salvageOrWait(decision, match, steps.tree(), minPendingOriginId);
+      }
+    }
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       if (Activities.isSalvagedByInput(decision, activity)
           && findByPosition(decision.getRun(), activity, steps) == null) {
@@ -110,7 +130,9 @@ public final class SalvageHandler {
 
   private static void salvageOrWait(
       Decision decision, Match match, HistoryTree tree, @Nullable TransitionId minPendingOriginId) {
-    if (minPendingOriginId == null
+    if (match.step().getResultOmitted()) {
+      tryKeepPending(decision, match.activity());
+    } else if (minPendingOriginId == null
         || !TransitionIds.isAfter(getOutcomeId(match.step()), minPendingOriginId)
         || StandaloneActivityHandler.isStandalone(decision.getRun())
         || hasOwnAttempt(match.activity(), match.step(), tree)

@@ -166,6 +166,12 @@ public final class WorkflowTransaction {
         && entry.getState().hasEvictedResultBound();
   }
 
+  /** Returns whether a pending activity has a lost result that is not in memory. */
+  public boolean awaitsOmittedResult() {
+    return entry.hasSalvageableSteps()
+        && !SalvageHandler.listAwaitedResults(decision.getState(), entry.getLostSteps()).isEmpty();
+  }
+
   /** Salvages the outcomes that preceded {@code originId}, that of the first pending input. */
   public void salvageStepsBefore(TransitionId originId) {
     if (entry.hasSalvageableSteps()) {

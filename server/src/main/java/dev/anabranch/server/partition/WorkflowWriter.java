@@ -198,7 +198,14 @@ public final class WorkflowWriter {
   }
 
   /** Keeps the result of a step of a losing branch, until the winner completes that step. */
-  public void addSalvageableStep(WorkflowEntry entry, CompletedStep step) {
+  public void addSalvageableStep(WorkflowEntry entry, CompletedStep lostStep) {
+    boolean isInTree =
+        lostStep.getOriginSequence()
+            <= entry.getTree().getLastSequence(lostStep.getFailoverVersion());
+    CompletedStep step =
+        isInTree
+            ? OmittedResults.forDeployment(context).limitStep(lostStep, entry.getSalvageableBytes())
+            : lostStep;
     if (!entry.hasCapacityFor(step)) {
       discardSalvageableSteps(entry, step.getFailoverVersion());
     }

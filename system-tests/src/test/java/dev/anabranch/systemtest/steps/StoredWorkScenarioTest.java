@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -189,17 +188,9 @@ final class StoredWorkScenarioTest extends MemoryFixture {
         .containsExactlyElementsOf(signalNames);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Results of over 50 MiB are not salvaged, so their steps run again",
-      withExceptions = AssertionError.class)
-  void switchKeepsTheResultsOfALargeTail() {
-    switchKeepsAllResultsOfATailOrNone(27, 27);
-  }
-
   @ParameterizedTest
-  @CsvSource({"4, 4", "27, 0"})
-  void switchKeepsAllResultsOfATailOrNone(int stepCount, int expectedRowCount) {
+  @ValueSource(ints = {4, 27})
+  void switchKeepsAllResultsOfATail(int stepCount) {
     ManualTasks.startWorkflow(scenario, WORKFLOW_ID, OversizedHistoryScenarioTest.QUEUE_NAME);
     ManualTasks.completeTask(
         east.getClient(),
@@ -219,7 +210,7 @@ final class StoredWorkScenarioTest extends MemoryFixture {
     scenario.healFaults();
     scenario.getScheduler().runUntil("the switch", () -> countRows(PartitionTable.ROLLBACK) > 0);
 
-    assertThat(countRows(PartitionTable.SALVAGEABLE_STEP)).isEqualTo(expectedRowCount);
+    assertThat(countRows(PartitionTable.SALVAGEABLE_STEP)).isEqualTo(stepCount);
     assertThat(east.getClient().listRollbacks().getFirst().getStepsCount()).isEqualTo(stepCount);
   }
 

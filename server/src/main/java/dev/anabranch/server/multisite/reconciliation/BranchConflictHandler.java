@@ -15,6 +15,7 @@ import dev.anabranch.server.multisite.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.multisite.replication.standby.ConflictHandler;
 import dev.anabranch.server.multisite.replication.standby.PreparedReads;
 import dev.anabranch.server.partition.BranchFold;
+import dev.anabranch.server.partition.OmittedResults;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.RolledBackRuns;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -119,7 +120,7 @@ final class BranchConflictHandler implements ConflictHandler {
   @Override
   public StoreResult extendLoser(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
-    RolledBackRecords work = new RolledBackRecords();
+    RolledBackRecords work = new RolledBackRecords(getOmittedResults());
     work.addTransition(transition);
     writer.storeTransition(entry, serialized);
     storeRolledBackRecords(entry, work);
@@ -145,11 +146,13 @@ final class BranchConflictHandler implements ConflictHandler {
     HistoryTree tree = entry.getTree();
     long version = transitions.getFirst().getId().getFailoverVersion();
     long storedSequence = tree.getLastSequence(version);
-    RolledBackRecords work = new RolledBackRecords();
+    RolledBackRecords work = new RolledBackRecords(new OmittedResults(/* isEnabled= */ false));
     transitions.stream()
         .filter(transition -> transition.getId().getOriginSequence() > storedSequence)
         .forEach(work::addTransition);
+    // An omitted result must be in the tree.
     if (storedSequence == 0
+        || entry.getSalvageableBytes() >= OmittedResults.MAX_KEPT_BYTES
         || tree.getWinningTipId().getFailoverVersion() <= version
         || work.getLegacyStepDetector().mayHaveLegacyStepsOf(entry.getState().getRun())) {
       return false;
@@ -304,13 +307,18 @@ final class BranchConflictHandler implements ConflictHandler {
     return prepareSwitch(entry, transition, newBranch);
   }
 
-  private static LosingTailReader createTailReader(WorkflowEntry entry, Branch newBranch) {
+  private OmittedResults getOmittedResults() {
+    return OmittedResults.forDeployment(store.getContext());
+  }
+
+  private LosingTailReader createTailReader(WorkflowEntry entry, Branch newBranch) {
     Branch oldBranch = entry.getTree().getWinningBranch();
     return new LosingTailReader(
         entry.getKey(),
         oldBranch,
         oldBranch.findForkPoint(newBranch),
-        entry.getHead().getPurgeBoundaryId());
+        entry.getHead().getPurgeBoundaryId(),
+        getOmittedResults());
   }
 
   private CompletableFuture<PreparedSwitch> prefetchSwitch(

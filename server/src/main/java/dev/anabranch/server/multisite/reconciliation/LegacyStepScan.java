@@ -9,6 +9,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.OmittedResults;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.partition.context.PartitionContext;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 final class LegacyStepScan {
   private final HistoryTree tree;
   private final RunState run;
+  private final OmittedResults omittedResults;
   private final LegacyStepDetector arrivals = new LegacyStepDetector();
   private final LegacyStepDetector scanned = new LegacyStepDetector();
   private final List<CompletedStep> steps = new ArrayList<>();
@@ -37,7 +39,8 @@ final class LegacyStepScan {
   private long stepBytes;
   private long maxStepVersion;
 
-  LegacyStepScan(HistoryTree tree, RunState run) {
+  LegacyStepScan(HistoryTree tree, RunState run, OmittedResults omittedResults) {
+    this.omittedResults = omittedResults;
     this.tree = tree;
     this.run = run;
   }
@@ -103,7 +106,8 @@ final class LegacyStepScan {
     return run.hasFirstTransitionId() && branch.contains(run.getFirstTransitionId());
   }
 
-  private void addStep(CompletedStep step) {
+  private void addStep(CompletedStep derivedStep) {
+    CompletedStep step = omittedResults.limitStep(derivedStep, stepBytes);
     stepBytes += step.getSerializedSize();
     maxStepVersion = Math.max(maxStepVersion, step.getFailoverVersion());
     if (stepBytes <= PartitionContext.MAX_SALVAGEABLE_BYTES) {

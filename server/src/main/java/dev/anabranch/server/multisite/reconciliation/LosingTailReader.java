@@ -7,6 +7,7 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.OmittedResults;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
@@ -36,13 +37,18 @@ final class LosingTailReader {
   private final WorkflowKey key;
   private final Branch branch;
   private final PurgedInputScan purgedInputs;
-  private final RolledBackRecords records = new RolledBackRecords();
+  private final RolledBackRecords records;
   private TransitionId lastId;
   private boolean isComplete;
   private BooleanSupplier hasStagedRows = () -> true;
 
   LosingTailReader(
-      WorkflowKey key, Branch branch, TransitionId forkId, TransitionId purgeBoundaryId) {
+      WorkflowKey key,
+      Branch branch,
+      TransitionId forkId,
+      TransitionId purgeBoundaryId,
+      OmittedResults omittedResults) {
+    this.records = new RolledBackRecords(omittedResults);
     this.purgedInputs = new PurgedInputScan(branch, forkId, purgeBoundaryId);
     this.key = key;
     this.branch = branch;

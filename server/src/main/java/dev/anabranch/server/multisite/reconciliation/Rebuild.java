@@ -10,6 +10,7 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.FoldFailure;
 import dev.anabranch.server.partition.IndexUpdater;
+import dev.anabranch.server.partition.OmittedResults;
 import dev.anabranch.server.partition.RunRecordScan;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
@@ -204,7 +205,11 @@ final class Rebuild {
     } else if (hasReachedTip && runs == null) {
       continueAfter(scanRuns(fold.getState(), cost));
     } else if (hasReachedTip && requiresStepScan()) {
-      LegacyStepScan scan = new LegacyStepScan(entry.getTree(), fold.getState().getRun());
+      LegacyStepScan scan =
+          new LegacyStepScan(
+              entry.getTree(),
+              fold.getState().getRun(),
+              OmittedResults.forDeployment(store.getContext()));
       stepScan = scan;
       continueAfter(acquirePermit(cost).thenCompose(_ -> scan.replaceSteps(store, entry)));
     } else if (hasReachedTip && runs != null && fold.hasReached(winner)) {

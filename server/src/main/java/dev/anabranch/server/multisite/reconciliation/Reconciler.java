@@ -65,6 +65,12 @@ final class Reconciler {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
     store.setPendingInputDrainer(
         snapshot -> Reinjection.drainBeforeClose(store, pendingInputs, snapshot));
+    store.addDecisionHook(
+        update -> {
+          if (update.awaitsOmittedResult()) {
+            dirtyWorkflows.enqueueWorkflow(update.getKey());
+          }
+        });
     store.getWriteLease().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
     dirtyWorkflows.scanDirtyFlags();
   }
@@ -167,14 +173,19 @@ final class Reconciler {
         .thenCompose(
             _ ->
                 hasSteps
-                    ? store.getCache().useEntry(key, this::removeUsedResults)
+                    ? store.getCache().useEntry(key, this::prepareSalvage)
                     : completedFuture(null))
         .thenApply(_ -> tipId);
   }
 
-  private CompletableFuture<Void> removeUsedResults(WorkflowEntry entry) {
+  private CompletableFuture<Void> prepareSalvage(WorkflowEntry entry) {
     WorkflowKey key = entry.getKey();
-    return UsedResultScan.removeUsedResults(store, entry, () -> dirtyWorkflows.isDirtyAgain(key));
+    return UsedResultScan.removeUsedResults(store, entry, () -> dirtyWorkflows.isDirtyAgain(key))
+        .thenCompose(
+            _ ->
+                store
+                    .getCache()
+                    .useEntry(key, current -> ResultLoader.loadResults(store, current)));
   }
 
   private CompletableFuture<Void> rebuildIfRequired(WorkflowEntry entry) {

@@ -11,6 +11,7 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.OmittedResults;
 import dev.anabranch.server.partition.RolledBackRuns;
 import dev.anabranch.server.partition.context.PartitionContext;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Map;
  * What consecutive transitions of a losing branch contain that must be carried over or reported.
  */
 final class RolledBackRecords {
+  private final OmittedResults omittedResults;
   private final RollbackParts parts = new RollbackParts();
   private final List<WorkflowInput> inputs = new ArrayList<>();
   private final List<CompletedStep> steps = new ArrayList<>();
@@ -30,6 +32,10 @@ final class RolledBackRecords {
   private final LegacyStepDetector legacyStepDetector = new LegacyStepDetector();
   private long stepBytes;
   private TransitionId lastId = TransitionIds.NONE;
+
+  RolledBackRecords(OmittedResults omittedResults) {
+    this.omittedResults = omittedResults;
+  }
 
   /** Adds the next transition. Returns true, so that a scan continues. */
   boolean addTransition(Transition transition) {
@@ -42,8 +48,9 @@ final class RolledBackRecords {
           input.getReceipt().getInputId(), RequestRows.createOccurrence(transition, input));
     }
     for (CompletedStep step : Transitions.getCompletedSteps(transition)) {
-      stepBytes += step.getSerializedSize();
-      steps.add(step);
+      CompletedStep keptStep = omittedResults.limitStep(step, stepBytes);
+      stepBytes += keptStep.getSerializedSize();
+      steps.add(keptStep);
       if (hasTooManyResults()) {
         steps.clear();
       }

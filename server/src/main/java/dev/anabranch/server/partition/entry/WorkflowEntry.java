@@ -218,6 +218,10 @@ public final class WorkflowEntry {
     return salvageableSteps.values();
   }
 
+  public long getSalvageableBytes() {
+    return salvageableBytes;
+  }
+
   public boolean hasCapacityFor(CompletedStep step) {
     return salvageableBytes + step.getSerializedSize() <= PartitionContext.MAX_SALVAGEABLE_BYTES;
   }
