@@ -127,21 +127,22 @@ public final class Coverage {
         "history.unpauses",
         winners,
         record -> record.getEvent().hasWorkflowExecutionUnpausedEventAttributes());
-    addCount(
-        "history.late-signals-delivered",
-        tree.getTransitions().stream()
-            .filter(
-                transition ->
-                    transition.getRecords().stream()
-                        .anyMatch(
-                            record -> record.getInput().getOriginId().equals(transition.getId())))
-            .count());
+    addCount("history.late-signals-delivered", countLateDeliveries(tree));
     countRecords("history.inputs", winners, TransitionRecord::hasInput);
     countRecords("history.inputs-reinjected", winners, record -> record.getInput().hasOriginId());
     countRecords(
         "history.signals-late",
         winners,
         record -> record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE);
+  }
+
+  private static long countLateDeliveries(WorkflowTree tree) {
+    return tree.getTransitions().stream()
+        .filter(
+            transition ->
+                transition.getRecords().stream()
+                    .anyMatch(record -> record.getInput().getOriginId().equals(transition.getId())))
+        .count();
   }
 
   /** Counts the forks at which the winning branch continues with the lower version. */
