@@ -48,6 +48,31 @@ class ListenerFailureTest {
     runHealthyWorkflow(client);
     assertThat(client.listRuns()).hasSize(1);
     assertThat(failureCount).isOne();
+    assertQuarantine(client);
+  }
+
+  @Test
+  void standbyKeepsReplicating() throws ReflectiveOperationException {
+    Scenario scenario = Scenario.start(ONE_PARTITION.withNodesPerSite(1));
+    ScenarioClient west = injectDefect(scenario, "west");
+    ScenarioClient active = scenario.getSite("east").getClient();
+    active.startWorkflow(FAULTY_ID, new Step.AwaitSignal("release"));
+    scenario.runFor(Duration.ofSeconds(10));
+    active.signalWorkflow(FAULTY_ID, "other");
+
+    runHealthyWorkflow(active);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(west.getHistory("healthy", "")).isEqualTo(active.getHistory("healthy", ""));
+    assertThat(failureCount).isOne();
+    assertQuarantine(west);
+  }
+
+  private static void assertQuarantine(ScenarioClient client) {
+    assertThat(client.describeNamespace().getReconciliation().getQuarantinedWorkflowsList())
+        .singleElement()
+        .matches(workflow -> workflow.getWorkflowId().equals(FAULTY_ID))
+        .matches(workflow -> workflow.getReason().contains(DEFECT_MESSAGE));
   }
 
   /** A timer repeats its transition without any client. */
@@ -90,7 +115,7 @@ class ListenerFailureTest {
     scenario
         .getScheduler()
         .getLog()
-        .failOnErrors(error -> DEFECT_MESSAGE.equals(error.getMessage()));
+        .failOnErrors(error -> String.valueOf(error.getMessage()).contains(DEFECT_MESSAGE));
     SimulatedSite site = scenario.getSite(siteName);
     site.killNodes();
     for (SimulatedNode node : site.getNodes()) {

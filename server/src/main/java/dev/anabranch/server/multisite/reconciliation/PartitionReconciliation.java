@@ -140,7 +140,8 @@ public final class PartitionReconciliation {
               if (status.getReconcilingCount() == 0 && status.getPendingInputCount() == 0) {
                 flagWriteCountsAtEmptyScan.put(namespaceId, flagWriteCount);
               }
-              return status;
+              return StatusReport.addFailedWorkflows(
+                  status, store.getFailures().listReasons(namespaceId));
             });
   }
 

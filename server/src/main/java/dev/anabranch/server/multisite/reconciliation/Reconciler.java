@@ -206,10 +206,14 @@ final class Reconciler {
             new Rebuild(store, entry, () -> new BranchRepair(store, peers, pendingInputs, entry)),
             new CompletableFuture<>());
     rebuilds.put(key, started);
+    String failureReason = store.getFailures().findReason(key);
     entry.pin();
     Futures.handleOrHalt(
         store.getContext().getRuntime(),
-        started.rebuild().start(),
+        failureReason == null
+            ? started.rebuild().start()
+            : completedFuture(
+                Optional.<FoldFailure>of(new FoldFailure.FailedChange(failureReason))),
         failure -> finishRebuild(entry, started, failure),
         failure -> {
           String message = Failures.reportFailure(key, failure).getStatus().getMessage();

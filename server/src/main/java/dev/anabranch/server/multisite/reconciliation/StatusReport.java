@@ -11,6 +11,7 @@ import dev.anabranch.server.partition.NamespaceScan;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.Map;
 
 /** Counts the unfinished reconciliation of one namespace. Blocking. */
 final class StatusReport {
@@ -47,6 +48,20 @@ final class StatusReport {
     return status.build();
   }
 
+  /** Adds the workflows that only this node has quarantined, and that have no such flag. */
+  static ReconciliationStatus addFailedWorkflows(
+      ReconciliationStatus status, Map<String, String> reasonsByWorkflowId) {
+    ReconciliationStatus.Builder result = status.toBuilder();
+    reasonsByWorkflowId.forEach(
+        (workflowId, reason) -> {
+          if (status.getQuarantinedWorkflowsList().stream()
+              .noneMatch(listed -> listed.getWorkflowId().equals(workflowId))) {
+            addQuarantine(result, workflowId, reason);
+          }
+        });
+    return result.build();
+  }
+
   private static void addDirtyFlag(
       ReconciliationStatus.Builder status, WorkflowKey key, DirtyFlag flag) {
     status.setReconcilingCount(status.getReconcilingCount() + 1);
@@ -54,12 +69,15 @@ final class StatusReport {
       status.setRebuildingCount(status.getRebuildingCount() + (flag.getRebuilding() ? 1 : 0));
       return;
     }
+    addQuarantine(status, key.workflowId(), flag.getQuarantineReason());
+  }
+
+  private static void addQuarantine(
+      ReconciliationStatus.Builder status, String workflowId, String reason) {
     status.setQuarantinedCount(status.getQuarantinedCount() + 1);
     if (status.getQuarantinedCount() <= MAX_LISTED_WORKFLOWS) {
       status.addQuarantinedWorkflows(
-          QuarantinedWorkflow.newBuilder()
-              .setWorkflowId(key.workflowId())
-              .setReason(flag.getQuarantineReason()));
+          QuarantinedWorkflow.newBuilder().setWorkflowId(workflowId).setReason(reason));
     }
   }
 }

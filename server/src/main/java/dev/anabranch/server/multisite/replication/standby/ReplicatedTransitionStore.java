@@ -191,7 +191,9 @@ public final class ReplicatedTransitionStore implements TransitionSink {
 
   private StoreResult extendWinner(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
-    if (!entry.isRebuilding() && conflictHandler.invalidatesLostSteps(entry, transition)) {
+    if (!entry.isRebuilding()
+        && (store.getFailures().findReason(entry.getKey()) != null
+            || conflictHandler.invalidatesLostSteps(entry, transition))) {
       conflictHandler.requireRebuild(entry);
     }
     if (entry.isRebuilding()) {
