@@ -30,6 +30,7 @@ final class LostMetadataSurvey {
   private final Transport transport;
   private final ClusterView view;
   private final BooleanSupplier acceptsLoss;
+  private final BooleanSupplier hasDirectoryCopy;
   private final Consumer<SiteState> stateConsumer;
   private int confirmedRoundCount;
 
@@ -39,11 +40,13 @@ final class LostMetadataSurvey {
       Transport transport,
       ClusterView view,
       BooleanSupplier acceptsLoss,
+      BooleanSupplier hasDirectoryCopy,
       Consumer<SiteState> stateConsumer) {
     this.loop = loop;
     this.transport = transport;
     this.view = view;
     this.acceptsLoss = acceptsLoss;
+    this.hasDirectoryCopy = hasDirectoryCopy;
     this.stateConsumer = stateConsumer;
   }
 
@@ -77,7 +80,9 @@ final class LostMetadataSurvey {
             && answers.stream()
                 .limit(localIndex)
                 .noneMatch(DescribeSiteResponse::getAcceptsMetadataLoss);
-    confirmedRoundCount = isLost && isCreator ? confirmedRoundCount + 1 : 0;
+    // New namespaces would have other IDs, and so hide every workflow.
+    boolean hasNamespaces = view.getSites().size() > 1 || hasDirectoryCopy.getAsBoolean();
+    confirmedRoundCount = isLost && isCreator && hasNamespaces ? confirmedRoundCount + 1 : 0;
     for (DescribeSiteResponse answer : answers) {
       if (isLost && answer.getState().getVersion() > view.getState().getVersion()) {
         // It can list further members.

@@ -80,6 +80,7 @@ final class MemberAgent {
 
   private final BooleanSupplier hasLease;
   private volatile boolean hasReachedController;
+  private BooleanSupplier hasDirectoryCopy = () -> false;
   private volatile boolean hasHadLease;
 
   private volatile boolean warmingUp;
@@ -233,7 +234,7 @@ final class MemberAgent {
         .setLacksMetadataReplica(
             replicaHost.getStatuses().stream()
                 .noneMatch(
-                    status -> status.group().equals(GroupId.SITE_METADATA) && !status.isEmpty()))
+                    status -> listLosableGroups().contains(status.group()) && !status.isEmpty()))
         .setAcceptsMetadataLoss(acceptsMetadataLoss())
         .addAllAbandonedSites(view.listAbandonedSites())
         .setState(
@@ -243,9 +244,19 @@ final class MemberAgent {
         .build();
   }
 
-  /** A deployment of one site loses its namespaces with that group, so it needs a backup. */
+  void setDirectoryCopyCheck(BooleanSupplier check) {
+    hasDirectoryCopy = check;
+  }
+
   private boolean acceptsMetadataLoss() {
-    return replicaHost.acceptsDataLoss() && !hasReachedController && view.getSites().size() > 1;
+    return replicaHost.acceptsDataLoss() && !hasReachedController;
+  }
+
+  /** A deployment of one site loses its global group together with the site's. */
+  private List<GroupId> listLosableGroups() {
+    return view.getSites().size() > 1
+        ? List.of(GroupId.SITE_METADATA)
+        : List.of(GroupId.GLOBAL_METADATA, GroupId.SITE_METADATA);
   }
 
   private void recreateGroup(GroupId group) {
@@ -284,8 +295,9 @@ final class MemberAgent {
     joinNanos = lastRemoteResponseNanos;
     probe.start();
     runHeartbeats();
-    new LostMetadataSurvey(loop, transport, view, this::acceptsMetadataLoss, this::adoptState)
-        .pollMembers(() -> recreateGroup(GroupId.SITE_METADATA));
+    new LostMetadataSurvey(
+            loop, transport, view, this::acceptsMetadataLoss, hasDirectoryCopy, this::adoptState)
+        .pollMembers(() -> listLosableGroups().forEach(this::recreateGroup));
   }
 
   private void bootstrapGroup(GroupId group, List<NodeId> founders) {

@@ -116,6 +116,11 @@ public final class Membership {
     hasLease = leaseCheck;
   }
 
+  /** Call it before {@link #start}. An only site needs a copy to create its metadata again. */
+  public void setDirectoryCopyCheck(BooleanSupplier hasDirectoryCopy) {
+    agent.setDirectoryCopyCheck(hasDirectoryCopy);
+  }
+
   /** Call it before {@link #start}. */
   public void setVoterRegistry(VoterRegistry registry) {
     voterRegistry = registry;

@@ -111,6 +111,8 @@ public final class Node implements AutoCloseable {
             topology,
             config.namespaces(),
             BackupDirectoryFile.openFile(environment.disk(), getBackupDirectory(environment)),
+            environment.disk(),
+            replicaHost.acceptsDataLoss(),
             config.retention().gracePeriod(),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
@@ -188,6 +190,7 @@ public final class Node implements AutoCloseable {
 
   private void wireAdmin(NodeRuntime runtime, NodeConfig config) {
     membership.setLeaseCheck(failover::hasLease);
+    membership.setDirectoryCopyCheck(failover::hasNewestDirectoryCopy);
     membership.setVoterRegistry(failover);
     membership.setRetirementCheck(
         site -> failover.getDirectory().getSnapshot().getSite(site).getRetired());

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition loses all its replicas, while other nodes of its site keep running. */
 final class LostPartitionTest {
@@ -175,19 +175,40 @@ final class LostPartitionTest {
     finishWorkflows();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Nothing creates the metadata groups of an only site again whose voters are all lost",
-      withExceptions = AssertionError.class)
-  void createsMetadataOfTheOnlySiteAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void createsMetadataOfTheOnlySiteAgain(boolean hasPowerCut) {
     startScenario(SIX_NODES.withSites(List.of("east")), "east");
     List<SimulatedNode> lostNodes = listNodes(GroupId.SITE_METADATA::equals);
+    String namespaceId = site.getClient().describeNamespace().getNamespace().getId();
+    if (hasPowerCut) {
+      site.cutPower();
+    }
 
     wipeNodes(lostNodes);
+    scenario.expectLossOfGlobalLog();
     lostNodes.forEach(SimulatedNode::startAcceptingDataLoss);
+    site.startNodes();
     scenario.runFor(WAIT_TIME);
 
     assertThat(lostNodes).allMatch(SimulatedNode::isReady);
+    assertThat(site.getClient().describeNamespace().getNamespace().getId()).isEqualTo(namespaceId);
+    finishWorkflows();
+  }
+
+  @Test
+  void createsNoMetadataOfTheOnlySiteWithoutACopyOfTheNamespaces() {
+    startScenario(SIX_NODES.withSites(List.of("east")), "east");
+    List<SimulatedNode> lostNodes = listNodes(GroupId.SITE_METADATA::equals);
+    site.killNodes();
+    site.getNodes().forEach(node -> node.getMachine().getDisk().deleteFile("namespaces"));
+
+    wipeNodes(lostNodes);
+    lostNodes.forEach(SimulatedNode::startAcceptingDataLoss);
+    site.startNodes();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(listNodes(GroupId.GLOBAL_METADATA::equals)).isEmpty();
   }
 
   private void startScenario(ScenarioOptions options, String siteName) {

@@ -43,9 +43,14 @@ import org.slf4j.LoggerFactory;
  *       failovers as the wall clock has milliseconds, because nothing else distinguishes two
  *       restores of one backup. It does the same if most voters are at sites with new disks.
  *   <li>A restore of all sites also takes one backup for each namespace: {@link BackupSelection}.
+ *   <li>The group of an only site that was created again starts from {@link DirectoryCopies}.
  * </ul>
  */
-record DirectoryRecovery(FailoverContext context, LeaderSession session, DirectoryStore store) {
+record DirectoryRecovery(
+    FailoverContext context,
+    LeaderSession session,
+    DirectoryStore store,
+    DirectoryDelta storedCopy) {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRecovery.class);
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
@@ -57,9 +62,10 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
 
   /** Completes on the session's loop with the store, whose changes have committed. */
   static CompletableFuture<DirectoryStore> loadStore(
-      FailoverContext context, LeaderSession session) {
+      FailoverContext context, LeaderSession session, DirectoryDelta storedCopy) {
     return DirectoryStore.loadStore(session)
-        .thenCompose(store -> new DirectoryRecovery(context, session, store).recoverDirectory());
+        .thenCompose(
+            store -> new DirectoryRecovery(context, session, store, storedCopy).recoverDirectory());
   }
 
   private CompletableFuture<DirectoryStore> recoverDirectory() {
@@ -88,6 +94,10 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
 
   private void stageRecovery(
       StoredState stored, Map<String, DirectoryDelta> copies, List<SiteBackup> backups) {
+    boolean isRecreated = store.getStaged().getRevision() == 0 && storedCopy.getRevision() > 0;
+    if (isRecreated) {
+      adoptCopy(storedCopy);
+    }
     copies.values().forEach(this::adoptCopy);
     adoptCopy(context.cache().getSnapshot().createDelta(store.getStaged().getRevision()));
     backups.stream()
@@ -105,7 +115,8 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
       new BackupSelection(context, session.getLoop()).beginEpochs(change, backups);
       store.stageDelta(change.buildDelta());
       session.delete(MetadataTable.RESTORED.startKey().build());
-    } else if (!backups.isEmpty()
+    } else if (isRecreated
+        || !backups.isEmpty()
         || (context.isMultiSite() && stored.hasRestarted() && mayHaveLostRevisions(copies))) {
       // The lost sites can have used later versions.
       store.stageDelta(skipLostHistory(/* backupMillis= */ Long.MAX_VALUE).buildDelta());

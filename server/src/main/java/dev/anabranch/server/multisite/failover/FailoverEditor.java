@@ -12,6 +12,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.FailoverPaths;
 import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.namespace.LossVersions;
 import dev.anabranch.server.namespace.NamespaceEditor;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.util.List;
@@ -28,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FailoverEditor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverEditor.class);
-  private static final int MAX_RECENT_RECORD_COUNT = 200;
   private static final int MAX_WINDOW_COUNT_PER_SITE = 32;
 
   private final NodeClock clock;
@@ -118,7 +118,7 @@ final class FailoverEditor {
   static void removeOldRecords(NamespaceRecord.Builder namespace) {
     Multiset<String> windowSites = HashMultiset.create();
     Multiset<String> renewalSites = HashMultiset.create();
-    int firstRecentIndex = namespace.getFailoversCount() - MAX_RECENT_RECORD_COUNT;
+    int firstRecentIndex = namespace.getFailoversCount() - LossVersions.MAX_RECENT_FAILOVER_COUNT;
     for (int index = namespace.getFailoversCount() - 1; index >= 0; index--) {
       FailoverRecord failover = namespace.getFailovers(index);
       Multiset<String> counts =

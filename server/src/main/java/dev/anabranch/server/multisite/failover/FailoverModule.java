@@ -6,6 +6,7 @@ import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.membership.VoterRegistry;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.lease.VoterChange;
 import dev.anabranch.protocol.membership.MoveRecord;
@@ -28,6 +29,7 @@ public final class FailoverModule implements VoterRegistry {
   private final FailoverContext context;
   private final LeaseAuthority authority;
   private final BackupDirectoryFile backupFile;
+  private final DirectoryCopies copies;
 
   public FailoverModule(
       NodeRuntime runtime,
@@ -36,6 +38,8 @@ public final class FailoverModule implements VoterRegistry {
       Topology topology,
       List<InitialNamespace> initialNamespaces,
       BackupDirectoryFile backupFile,
+      Disk disk,
+      boolean acceptsDataLoss,
       Duration retentionGracePeriod,
       int maxFormatVersion) {
     this.backupFile = backupFile;
@@ -54,7 +58,8 @@ public final class FailoverModule implements VoterRegistry {
             retentionGracePeriod,
             maxFormatVersion);
     authority = new LeaseAuthority(runtime, cache, localSite);
-    GlobalMetadataLeader.hostService(context, initialNamespaces);
+    copies = new DirectoryCopies(context, disk, acceptsDataLoss);
+    GlobalMetadataLeader.hostService(context, copies, initialNamespaces);
     SiteMetadataLeader.hostService(context);
     FormatUpgrader.registerHandler(transport, maxFormatVersion);
 
@@ -91,6 +96,12 @@ public final class FailoverModule implements VoterRegistry {
         .runtime()
         .getControlLoop()
         .execute(new LeaseClient(context, authority, backupFile)::startPoll);
+    copies.start();
+  }
+
+  /** Returns whether this node can supply the namespaces of a global group that it creates. */
+  public boolean hasNewestDirectoryCopy() {
+    return copies.hasNewestCopy();
   }
 
   public DirectoryCache getDirectory() {

@@ -69,13 +69,14 @@ final class GlobalMetadataLeader implements GroupLeader {
     }
   }
 
-  static void hostService(FailoverContext context, List<InitialNamespace> initialNamespaces) {
+  static void hostService(
+      FailoverContext context, DirectoryCopies copies, List<InitialNamespace> initialNamespaces) {
     context
         .router()
         .hostService(
             GroupKind.GLOBAL_METADATA,
             session ->
-                DirectoryRecovery.loadStore(context, session)
+                DirectoryRecovery.loadStore(context, session, copies.getStoredCopy())
                     .thenApply(
                         store -> {
                           GlobalMetadataLeader leader =
