@@ -19,5 +19,8 @@ public interface AppendableStore extends KeyValueStore {
 
     /** Says how large the values were that the batch deletes, so that their space is reclaimed. */
     default void reportDeletedBytes(long byteCount) {}
+
+    /** Like {@link #reportDeletedBytes}, for one value that is too large for an extent. */
+    default void reportDeletedLargeValue(int byteCount) {}
   }
 }

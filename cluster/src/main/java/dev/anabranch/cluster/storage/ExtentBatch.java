@@ -119,7 +119,12 @@ final class ExtentBatch implements KeyValueWriter {
   private void deletePlainRow(byte[] key) {
     writer.delete(key);
     byte[] value = base.get(key);
-    writer.reportDeletedBytes(value == null ? 0 : value.length);
+    int byteCount = value == null ? 0 : value.length;
+    if (byteCount > layout.maxRowBytes()) {
+      writer.reportDeletedLargeValue(byteCount);
+    } else {
+      writer.reportDeletedBytes(byteCount);
+    }
   }
 
   private void rewriteExtent(Extent extent) {

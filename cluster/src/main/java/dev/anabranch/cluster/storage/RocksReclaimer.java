@@ -16,8 +16,11 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Compacts the whole store once deletions exceed writes by a quarter of its size. RocksDB compacts
- * only in response to writes, so an idle node would otherwise keep that space.
+ * Compacts the whole store once a quarter of it has been deleted. RocksDB compacts only in response
+ * to writes, so an idle node would otherwise keep that space.
+ *
+ * <p>Writes offset the deletions of small rows, because packing deletes most of those. They do not
+ * offset those of large values, which fill level 0 with gigabytes before RocksDB compacts it.
  */
 final class RocksReclaimer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RocksReclaimer.class);
@@ -34,6 +37,7 @@ final class RocksReclaimer implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-reclaimer").daemon().factory());
   private long obsoleteBytes;
+  private long obsoleteLargeValueBytes;
   private boolean isScheduled;
   private volatile long compactingBytes;
 
@@ -59,9 +63,19 @@ final class RocksReclaimer implements AutoCloseable {
 
   synchronized void addDeletedBytes(long byteCount) throws RocksDBException {
     obsoleteBytes += byteCount;
+    scheduleCompactionIfDue();
+  }
+
+  synchronized void addDeletedLargeValue(int byteCount) throws RocksDBException {
+    obsoleteLargeValueBytes += byteCount;
+    scheduleCompactionIfDue();
+  }
+
+  private synchronized void scheduleCompactionIfDue() throws RocksDBException {
+    long totalBytes = obsoleteBytes + obsoleteLargeValueBytes;
     if (!isScheduled
-        && obsoleteBytes >= MIN_OBSOLETE_BYTES
-        && obsoleteBytes >= getStoreBytes() / OBSOLETE_SHARE_DIVISOR) {
+        && totalBytes >= MIN_OBSOLETE_BYTES
+        && totalBytes >= getStoreBytes() / OBSOLETE_SHARE_DIVISOR) {
       isScheduled = true;
       var _ = executor.schedule(this::compactStore, DELAY_SECONDS, TimeUnit.SECONDS);
     }
@@ -89,6 +103,7 @@ final class RocksReclaimer implements AutoCloseable {
   private void compactStore() {
     synchronized (this) {
       obsoleteBytes = 0;
+      obsoleteLargeValueBytes = 0;
       isScheduled = false;
     }
     try {

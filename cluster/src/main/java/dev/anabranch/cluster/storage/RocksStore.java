@@ -311,6 +311,11 @@ public final class RocksStore implements AppendableStore, MeterBinder {
       runOnDatabase(() -> reclaimer.addDeletedBytes(byteCount));
     }
 
+    @Override
+    public void reportDeletedLargeValue(int byteCount) {
+      runOnDatabase(() -> reclaimer.addDeletedLargeValue(byteCount));
+    }
+
     private void addOperation(DatabaseAction operation) {
       checkState(batch.isOwningHandle(), "the batch has been written");
       try {

@@ -119,12 +119,42 @@ class ExtentStoreTest {
                       writer.put(new byte[] {(byte) index}, new byte[1]);
                     }));
 
+    waitUntilOneValueRemains();
+    assertThat(store.get(createKey(0, 0))).isEqualTo(value);
+  }
+
+  @Test
+  void freesTheSpaceOfLargeRowsThatAreDeletedAsFastAsOthersAreWritten() throws Exception {
+    base.close();
+    base = RocksStore.open(directory, 512 << 20);
+    ExtentStore store = ExtentStore.open(base, LAYOUT);
+    byte[] value = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(value);
+    store.write(writer -> writer.put(createKey(0, 0), value));
+
+    for (int index = 1; index <= 20; index++) {
+      byte[] key = createKey(index, 0);
+      store.write(writer -> writer.put(key, value));
+      if (index % 5 == 0) {
+        store.flush();
+      }
+    }
+    for (int index = 1; index <= 20; index++) {
+      byte[] key = createKey(index, 0);
+      store.write(writer -> writer.delete(key));
+      store.write(writer -> writer.put(createKey(0, 0), value));
+    }
+
+    waitUntilOneValueRemains();
+    assertThat(store.get(createKey(0, 0))).isEqualTo(value);
+  }
+
+  private void waitUntilOneValueRemains() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     while (getTableBytes() > 2 << 20 && System.nanoTime() < deadlineNanos) {
       Thread.sleep(100);
     }
     assertThat(getTableBytes()).isLessThan(2 << 20);
-    assertThat(store.get(createKey(0, 0))).isEqualTo(value);
   }
 
   private long getTableBytes() {
