@@ -150,7 +150,9 @@ final class TaskStarter {
     PollClaim claim = null;
     if (!task.stickyQueue().isEmpty()) {
       QueueKey normalQueue = QueueKey.forWorkflowTasks(queue.namespaceId(), task.taskQueue());
-      if (missPredictor.predictMiss(update.getKey(), normalQueue, update.getIdleMillis())) {
+      long eventCount = update.getDecision().getRun().getNextEventId() - 1;
+      if (missPredictor.predictMiss(
+          update.getKey(), normalQueue, update.getIdleMillis(), eventCount)) {
         claim = matcher.reservePoll(normalQueue.withVersion(selectVersion(update, task)));
       }
     }
