@@ -14,6 +14,7 @@ import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -55,7 +56,7 @@ final class ResultLoader {
       CompletedStep reference,
       Optional<CompletedStep> step) {
     long stepKey = reference.getReceipt().getStepKey();
-    if (!reference.equals(entry.getSalvageableStepsByKey().get(stepKey))) {
+    if (!Objects.equals(reference, entry.getSalvageableStepsByKey().get(stepKey))) {
       return;
     }
     if (step.isEmpty()) {
