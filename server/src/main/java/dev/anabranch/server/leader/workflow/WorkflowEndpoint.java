@@ -2,6 +2,7 @@ package dev.anabranch.server.leader.workflow;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.membership.Topology;
@@ -10,6 +11,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.MessageElements;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
@@ -29,6 +31,7 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -106,6 +109,7 @@ public final class WorkflowEndpoint {
           CallTimer timer = new CallTimer(clock);
           return leader -> {
             timer.endPhase(StepPhase.LOOP_QUEUE);
+            requireWaitingCaller(method, envelope, timer);
             return admitCall(
                 leader,
                 method,
@@ -113,6 +117,19 @@ public final class WorkflowEndpoint {
                 () -> serveCall(leader, method, envelope, localRequest, handler, timer));
           };
         });
+  }
+
+  /** Drops a call that has expired in the loop's queue. A task's result still ends work. */
+  private static void requireWaitingCaller(
+      WorkflowMethod<?, ?> method, WorkflowCall envelope, CallTimer timer) {
+    long waitMillis = TimeUnit.NANOSECONDS.toMillis(timer.getTotalNanos());
+    long timeoutMillis = envelope.getTimeoutMillis();
+    if (timeoutMillis > 0 && waitMillis > timeoutMillis && !method.isTaskResult()) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "The call waited %d ms for its event loop, and its timeout is %d ms."
+              .formatted(waitMillis, timeoutMillis));
+    }
   }
 
   private CompletableFuture<WorkflowReply> admitCall(
