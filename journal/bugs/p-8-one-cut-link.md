@@ -11,4 +11,6 @@
 - **Rejected.** Relaying calls through a third node. Task offers and deliveries would need it too.
 - **Second fix.** A node that was down used up the limit on evictions, so both ends kept serving. It no longer counts for a cut link, provided that most nodes still serve.
   `oneEndLeavesServiceWhileAnotherNodeIsDown` failed before. Having no limit for cut links was rejected: pings also fail under overload, and the site could then evict almost half of its nodes.
-- **Remaining.** A site of fewer than ten nodes evicts none while another is evicted (`oneEndLeavesServiceWhileAnotherNodeIsEvicted`, expected to fail), nor one of four while another is down. Calls that a client still sends to the node out of service can fail.
+- **Third fix.** With one of four nodes down, an eviction would have left only half of the members. For a cut link, most of the *running* nodes must now serve: the evicted end was failing its calls anyway,
+  and it keeps its replicas. `oneEndLeavesServiceWhileOneOfFourNodesIsDown` was an expected failure, and now also runs workflows.
+- **Remaining.** A partition whose three replicas are the node that is down and both ends has no connected majority. Calls that a client still sends to the node out of service can fail.

@@ -196,8 +196,10 @@ final class SlowNodeDetector {
 
   private SlowNode decideRecovery(SiteState state, SlowNode node) {
     String name = node.getName();
+    boolean hasCutLink = !listUnreachablePeers(state, name).isEmpty();
+    long nodeCount = hasCutLink ? countAvailableNodes(state) : listActiveNames(state).size();
     boolean hasRecovered =
-        listUnreachablePeers(state, name).isEmpty()
+        !hasCutLink
             && compareWithPeers(state, name)
                 .filter(peers -> peers.hasRecovered(node.getResource()))
                 .isPresent();
@@ -208,7 +210,7 @@ final class SlowNodeDetector {
     }
     if (hasRecovered && hasHeldFor(conditionStartNanos, name, true, recoveryTime)) {
       LOG.info("Node {} serves again after {} s of normal latency", name, recoveryTime.toSeconds());
-    } else if (2 * listServingNames(state).size() <= listActiveNames(state).size()) {
+    } else if (2 * listServingNames(state).size() <= nodeCount) {
       LOG.warn("The slow node {} serves again, because at most half of the nodes serve", name);
     } else {
       return node;
@@ -230,8 +232,8 @@ final class SlowNodeDetector {
 
   /**
    * A node with a cut link fails calls, so the nodes that are down do not count toward its limit,
-   * which is also one higher. Most nodes must still serve, or {@link #decideRecovery} would end the
-   * eviction.
+   * which is also one higher. Most of the others must still serve, or {@link #decideRecovery} would
+   * end the eviction.
    */
   private boolean canEvict(SiteState state, boolean hasCutLink) {
     List<String> names = listActiveNames(state);
@@ -239,7 +241,13 @@ final class SlowNodeDetector {
     int limit = Math.max(1, names.size() / MEMBERS_PER_EVICTION);
     long evictedCount = names.stream().filter(name -> SiteStates.isEvicted(state, name)).count();
     return names.size() - servingCount < limit
-        || (hasCutLink && evictedCount <= limit && 2 * (servingCount - 1) > names.size());
+        || (hasCutLink
+            && evictedCount <= limit
+            && 2 * (servingCount - 1) > countAvailableNodes(state));
+  }
+
+  private long countAvailableNodes(SiteState state) {
+    return listActiveNames(state).stream().filter(tracker::isAvailable).count();
   }
 
   private Optional<PeerComparison> compareWithPeers(SiteState state, String name) {

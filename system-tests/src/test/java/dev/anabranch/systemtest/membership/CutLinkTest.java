@@ -2,7 +2,9 @@ package dev.anabranch.systemtest.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.server.api.frontend.CallHeaders;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
@@ -16,7 +18,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link between two nodes of the active site is cut. Node 0 leads the site's metadata. */
 final class CutLinkTest {
@@ -131,9 +132,6 @@ final class CutLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No eviction leaves only half of a site's nodes in service",
-      withExceptions = AssertionError.class)
   void oneEndLeavesServiceWhileOneOfFourNodesIsDown() {
     Scenario scenario =
         Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(4));
@@ -147,6 +145,23 @@ final class CutLinkTest {
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(nodes.subList(2, 4)).anyMatch(node -> !isHealthy(node));
+    List<SimulatedNode> runningNodes = List.of(nodes.get(0), nodes.get(2), nodes.get(3));
+    runningNodes.forEach(SimulatedNode::enableHealthChecks);
+    SimulatedSite east = scenario.getSite("east");
+    east.startWorker();
+    var namespace = east.getClient().describeNamespace();
+    // A partition without a replica on the first node has no connected majority.
+    List<GroupId> groups =
+        nodes.getFirst().findNode().getReplicaHost().getStatuses().stream()
+            .map(status -> status.group())
+            .toList();
+    for (int index = 0; index < 2 * WORKFLOW_COUNT; index++) {
+      var key = new WorkflowKey(namespace.getNamespace().getId(), "cut-" + index);
+      if (groups.contains(key.getGroupId(namespace.getPartitionCount()))) {
+        east.getClient().startWorkflow(key.workflowId(), Step.runActivity());
+        east.getClient().awaitResult(key.workflowId());
+      }
+    }
   }
 
   private static boolean isHealthy(SimulatedNode node) {
