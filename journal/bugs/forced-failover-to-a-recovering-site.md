@@ -9,5 +9,7 @@
 - **Test.** `ShownTailTest.forcedFailoverIsAbortedIfTheCatchUpOfItsTargetEndsWithoutATail`.
 - **Second fix.** A target that did not answer that check was still selected. The attempt now records whether its target was catching up, and also aborts if such a target is silent.
   `forcedFailoverIsAbortedIfSuchATargetIsSilentAfterTheRevocation` was an expected failure. Aborting for every silent target was rejected: an operator could then force no failover to it.
-- **Remaining.** A target that answers neither check still leads to the wait, which is an expected failure in the same class. From the code, so does a catch-up that ends in the round trip after the second. `describe` names the awaited site, and another forced failover ends it.
+- **Third fix.** A target that answered neither check still led to the wait. The attempt now also aborts if the target is silent and the source, with its lease and complete data, still awaits a tail.
+  Only then can the target lack one. To force that failover, stop the source. `forcedFailoverIsAbortedIfSuchATargetAnswersNeitherCheck` was an expected failure.
+- **Remaining.** From the code, a catch-up that ends in the round trip after the second check still leads to the wait. `describe` names the awaited site, and another forced failover ends it.
 - **Cost.** Such a forced failover takes one more round trip, or 2 s if a partition of the target is silent. An aborted one has paused writes for about 6 s.

@@ -47,3 +47,8 @@ One second after its launch, the standby had not yet rejoined the global group, 
 - **They were excluded, and the standby was detached.** Every commit then needed the third site, so this argument does not apply. No proof shows that the wait is needed, and no change to the election was tried.
   It is needed by any rule that treats the two other sites alike, though. Under such a rule the standby could instead have resumed with the active site, committed, and restarted on an older copy, which the third site cannot tell apart.
   Only a site that is selected in advance could resume. That needs a new election rule, and one selection for namespaces with different active sites.
+## Why the lagging third site must wait
+
+`UnattendedFailoverTest.laggingSiteTakesOverJustAfterAStandbysRestart` stays an expected failure. East has the entries 1 and 2, west has 1, and central has neither. West restarts, and east dies. Take a second execution, in which
+west had stored 2, east had confirmed it to a client, and west restarts on a copy of its disks from just before. West and central have the same disks and get the same messages in both. An activation in the first is therefore
+one in the second, where it loses confirmed history. The only fixes are to trust restarted disks, or to hear from east between west's restart and its own death, which the acceptance bound already uses.

@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -97,9 +96,6 @@ class ShownTailTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A target that answers neither check is not known to be catching up",
-      withExceptions = AssertionError.class)
   void forcedFailoverIsAbortedIfSuchATargetAnswersNeitherCheck() {
     verifyAbortWithSilentTarget(Duration.ZERO);
   }

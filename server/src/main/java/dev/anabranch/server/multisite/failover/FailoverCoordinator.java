@@ -257,20 +257,18 @@ final class FailoverCoordinator {
 
   /**
    * The catch-up of a forced target can have ended without a tail during the revocation. A target
-   * that was catching up and no longer answers is assumed to lack one.
+   * that does not answer is assumed to lack one if it was catching up, or if the source awaits one.
    */
   private void recheckTarget(NamespaceRecord namespace, FailoverRecord attempt) {
     CompletableFuture<List<String>> betterSites =
         probe
             .measureTarget(namespace.getId(), attempt.getTargetSite())
+            .thenCompose(target -> checkMissingTails(namespace.getId(), attempt, target))
             .thenCompose(
-                target ->
+                mayLackTail ->
                     probe.listCompleteSites(
                         namespace.getId(),
-                        target.hasMissingTails()
-                                || (attempt.getTargetRecovering() && target.hasSilentPartition())
-                            ? List.of(attempt.getSourceSite())
-                            : List.of()));
+                        mayLackTail ? List.of(attempt.getSourceSite()) : List.of()));
     Futures.handleOnLoop(
         loop,
         betterSites,
@@ -285,6 +283,18 @@ final class FailoverCoordinator {
           }
         },
         _ -> activateSuccessor(namespace, attempt));
+  }
+
+  private CompletableFuture<Boolean> checkMissingTails(
+      String namespaceId, FailoverRecord attempt, ReplicationProbe.SiteProgress target) {
+    if (target.hasMissingTails() || !target.hasSilentPartition()) {
+      return CompletableFuture.completedFuture(target.hasMissingTails());
+    }
+    return attempt.getTargetRecovering()
+        ? CompletableFuture.completedFuture(true)
+        : probe
+            .measureTarget(namespaceId, attempt.getSourceSite())
+            .thenApply(ReplicationProbe.SiteProgress::awaitsTail);
   }
 
   /** The source's version is revoked, so it gets a new one. */

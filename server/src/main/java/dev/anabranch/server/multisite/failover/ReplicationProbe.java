@@ -251,7 +251,8 @@ final class ReplicationProbe {
                     statuses.stream().anyMatch(PartitionStatus::getMissingTails),
                     statuses.stream().anyMatch(PartitionStatus::getRecovering),
                     statuses.size() < partitionCount,
-                    statuses.stream().anyMatch(status -> status.getFullDiskNodesCount() > 0)));
+                    statuses.stream().anyMatch(status -> status.getFullDiskNodesCount() > 0),
+                    statuses.stream().anyMatch(status -> status.getAwaitedVersionsCount() > 0)));
   }
 
   private <T> CompletableFuture<List<T>> retryOnAllPartitions(
@@ -340,5 +341,6 @@ final class ReplicationProbe {
       boolean hasMissingTails,
       boolean isRecovering,
       boolean hasSilentPartition,
-      boolean hasFullDisk) {}
+      boolean hasFullDisk,
+      boolean awaitsTail) {}
 }
