@@ -59,13 +59,7 @@ final class ReplicaLoop {
     this.host = host;
     this.loop = loop;
     this.listener = listener;
-    outbox =
-        new MessageOutbox(
-            loop,
-            (target, batch) -> {
-              batch.setFoundingId(host.foundingFilter().getFoundingId());
-              host.transport().send(target, messageType, batch.build());
-            });
+    outbox = new MessageOutbox(host.transport(), host.foundingFilter(), messageType);
     bulkReadExecutor = MoreExecutors.newSequentialExecutor(host.runtime().getBackgroundExecutor());
   }
 
@@ -140,9 +134,6 @@ final class ReplicaLoop {
 
   void handleMessages(NodeId source, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
-      if (message.hasAppendResponse()) {
-        outbox.recordResponse(source);
-      }
       if (message.hasRemovalNotice() && host.options().acceptsDataLoss()) {
         noticesByGroup.merge(
             message.getGroup(), new ReceivedNotice(source, message), ReceivedNotice::selectNewer);
