@@ -8,6 +8,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMessageType;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.RaftMessageBatch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -33,6 +34,8 @@ final class ReplicaLoop {
   /** Keeps a cycle short while many followers have entries to apply, as during a catch-up. */
   private static final int FOLLOWER_BATCHES_PER_CYCLE = 2;
 
+  private static final Duration MAX_DEFERRAL = Duration.ofMillis(10);
+
   private final HostContext host;
   private final EventLoop loop;
   private final ReplicaListener listener;
@@ -46,6 +49,7 @@ final class ReplicaLoop {
    */
   private final Map<Integer, ReceivedNotice> noticesByGroup = new HashMap<>();
 
+  private final List<Replica> deferringReplicas = new ArrayList<>();
   private List<Replica> queuedReplicas = new ArrayList<>();
   private boolean isUrgentCycleQueued;
   private long tickNumber;
@@ -59,7 +63,7 @@ final class ReplicaLoop {
     this.host = host;
     this.loop = loop;
     this.listener = listener;
-    outbox = new MessageOutbox(host.transport(), host.foundingFilter(), messageType);
+    outbox = new MessageOutbox(host.transport(), host.foundingFilter(), messageType, loop, this::startSync);
     bulkReadExecutor = MoreExecutors.newSequentialExecutor(host.runtime().getBackgroundExecutor());
   }
 
@@ -134,6 +138,9 @@ final class ReplicaLoop {
 
   void handleMessages(NodeId source, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
+      if (message.hasAppendResponse()) {
+        outbox.handleResponse(source);
+      }
       if (message.hasRemovalNotice() && host.options().acceptsDataLoss()) {
         noticesByGroup.merge(
             message.getGroup(), new ReceivedNotice(source, message), ReceivedNotice::selectNewer);
@@ -161,6 +168,19 @@ final class ReplicaLoop {
       loop.execute(this::runCycle);
     }
     queuedReplicas.add(replica);
+  }
+
+  /** All replicas send their deferred entries in one cycle, so they share frames and syncs. */
+  void scheduleFlush(Replica replica) {
+    if (deferringReplicas.isEmpty()) {
+      loop.schedule(
+          Duration.ofMillis(dev.anabranch.cluster.runtime.Tuning.deferMillis),
+          () -> {
+            deferringReplicas.forEach(Replica::flushDeferredEntries);
+            deferringReplicas.clear();
+          });
+    }
+    deferringReplicas.add(replica);
   }
 
   private Replica getOrAddReplica(int groupNumber) {
@@ -206,14 +226,24 @@ final class ReplicaLoop {
     cycleReplicas.removeIf(Replica::isClosed);
     applyCommittedEntries(cycleReplicas);
     cycleReplicas.forEach(Replica::reportApplied);
-    List<Replica> unsyncedReplicas = new ArrayList<>();
+    boolean isSyncDue = dev.anabranch.cluster.runtime.Tuning.holdSync == 0;
     for (Replica replica : cycleReplicas) {
       if (replica.proposeAndSend()) {
-        unsyncedReplicas.add(replica);
+        pendingSyncs.add(replica);
+        isSyncDue |= !replica.isLeader();
       }
     }
-    outbox.sendMessages();
-    if (!unsyncedReplicas.isEmpty()) {
+    if (outbox.sendMessages() || isSyncDue) {
+      startSync();
+    }
+  }
+
+  private List<Replica> pendingSyncs = new ArrayList<>();
+
+  private void startSync() {
+    if (!pendingSyncs.isEmpty()) {
+      List<Replica> unsyncedReplicas = pendingSyncs;
+      pendingSyncs = new ArrayList<>();
       long startNanos = host.runtime().getClock().getMonotonicNanos();
       host.writeAheadLog().sync(() -> submitInput(() -> handleSync(unsyncedReplicas, startNanos)));
     }

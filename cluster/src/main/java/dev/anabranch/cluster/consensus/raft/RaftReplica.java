@@ -137,13 +137,12 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
-  public void sendMessages() {
+  public boolean sendMessages(boolean mayDefer) {
     elector.sendDurableVote();
-    if (leader != null) {
-      leader.sendMessages();
-    } else if (follower != null) {
+    if (leader == null && follower != null) {
       follower.sendResponse();
     }
+    return leader != null && leader.sendMessages(mayDefer);
   }
 
   @Override

@@ -33,7 +33,7 @@ public interface ReplicatedLog {
 
   void advanceCommit();
 
-  void sendMessages();
+  boolean sendMessages(boolean mayDefer);
 
   long getCommitIndex();
 

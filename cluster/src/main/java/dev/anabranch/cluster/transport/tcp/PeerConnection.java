@@ -217,6 +217,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       expectRead();
     }
     channel.flush();
+    dev.anabranch.cluster.runtime.Tuning.delayAck(channel, 2);
   }
 
   private void returnUnsentFrames(PeerLink closedLink) {

@@ -107,7 +107,7 @@ final class ScriptedGroup implements NodeClock {
     do {
       for (RaftReplica replica : replicas) {
         replica.advanceCommit();
-        replica.sendMessages();
+        replica.sendMessages(/* mayDefer= */ false);
       }
       matching = queuedMessages.stream().filter(filter).toList();
       queuedMessages.removeIf(filter);
