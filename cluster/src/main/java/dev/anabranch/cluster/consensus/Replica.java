@@ -54,8 +54,6 @@ final class Replica {
   private final CommitStallDetector stallDetector = new CommitStallDetector();
   private boolean isQueued;
   private boolean isBeforeProposal;
-  private boolean isFlushScheduled;
-  private boolean isFlushDue;
   private boolean isClosed;
 
   private @Nullable GroupMembers publishedMembers;
@@ -134,13 +132,6 @@ final class Replica {
     }
   }
 
-  /** Makes the next cycle send the entries that earlier cycles have deferred. */
-  void flushDeferredEntries() {
-    isFlushScheduled = false;
-    isFlushDue = true;
-    requestCycle();
-  }
-
   void handleTick(long tickNumber) {
     if (isDropped() || host.foundingFilter().isSuspended(group)) {
       return;
@@ -205,12 +196,7 @@ final class Replica {
   boolean proposeAndSend() {
     sessions.proposeEntries();
     isBeforeProposal = false;
-    if (replicatedLog.sendMessages(!isFlushDue && dev.anabranch.cluster.runtime.Tuning.deferMillis > 0 && group.kind() == GroupKind.PARTITION)
-        && !isFlushScheduled) {
-      isFlushScheduled = true;
-      replicaLoop.scheduleFlush(this);
-    }
-    isFlushDue = false;
+    replicatedLog.sendMessages();
     recordAdmission();
     truncator.rewriteExpiredEntries();
     log.evictEntries(Math.min(getAppliedIndex(), replicatedLog.getSentIndex()));

@@ -8,7 +8,6 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMessageType;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.RaftMessageBatch;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,8 +33,6 @@ final class ReplicaLoop {
   /** Keeps a cycle short while many followers have entries to apply, as during a catch-up. */
   private static final int FOLLOWER_BATCHES_PER_CYCLE = 2;
 
-  private static final Duration MAX_DEFERRAL = Duration.ofMillis(10);
-
   private final HostContext host;
   private final EventLoop loop;
   private final ReplicaListener listener;
@@ -49,7 +46,6 @@ final class ReplicaLoop {
    */
   private final Map<Integer, ReceivedNotice> noticesByGroup = new HashMap<>();
 
-  private final List<Replica> deferringReplicas = new ArrayList<>();
   private List<Replica> queuedReplicas = new ArrayList<>();
   private boolean isUrgentCycleQueued;
   private long tickNumber;
@@ -63,7 +59,7 @@ final class ReplicaLoop {
     this.host = host;
     this.loop = loop;
     this.listener = listener;
-    outbox = new MessageOutbox(host.transport(), host.foundingFilter(), messageType, loop, this::startSync);
+    outbox = new MessageOutbox(host.transport(), host.foundingFilter(), messageType);
     bulkReadExecutor = MoreExecutors.newSequentialExecutor(host.runtime().getBackgroundExecutor());
   }
 
@@ -138,9 +134,6 @@ final class ReplicaLoop {
 
   void handleMessages(NodeId source, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
-      if (message.hasAppendResponse()) {
-        outbox.handleResponse(source);
-      }
       if (message.hasRemovalNotice() && host.options().acceptsDataLoss()) {
         noticesByGroup.merge(
             message.getGroup(), new ReceivedNotice(source, message), ReceivedNotice::selectNewer);
@@ -168,19 +161,6 @@ final class ReplicaLoop {
       loop.execute(this::runCycle);
     }
     queuedReplicas.add(replica);
-  }
-
-  /** All replicas send their deferred entries in one cycle, so they share frames and syncs. */
-  void scheduleFlush(Replica replica) {
-    if (deferringReplicas.isEmpty()) {
-      loop.schedule(
-          Duration.ofMillis(dev.anabranch.cluster.runtime.Tuning.deferMillis),
-          () -> {
-            deferringReplicas.forEach(Replica::flushDeferredEntries);
-            deferringReplicas.clear();
-          });
-    }
-    deferringReplicas.add(replica);
   }
 
   private Replica getOrAddReplica(int groupNumber) {
@@ -226,24 +206,14 @@ final class ReplicaLoop {
     cycleReplicas.removeIf(Replica::isClosed);
     applyCommittedEntries(cycleReplicas);
     cycleReplicas.forEach(Replica::reportApplied);
-    boolean isSyncDue = dev.anabranch.cluster.runtime.Tuning.holdSync == 0;
+    List<Replica> unsyncedReplicas = new ArrayList<>();
     for (Replica replica : cycleReplicas) {
       if (replica.proposeAndSend()) {
-        pendingSyncs.add(replica);
-        isSyncDue |= !replica.isLeader();
+        unsyncedReplicas.add(replica);
       }
     }
-    if (outbox.sendMessages() || isSyncDue) {
-      startSync();
-    }
-  }
-
-  private List<Replica> pendingSyncs = new ArrayList<>();
-
-  private void startSync() {
-    if (!pendingSyncs.isEmpty()) {
-      List<Replica> unsyncedReplicas = pendingSyncs;
-      pendingSyncs = new ArrayList<>();
+    outbox.sendMessages();
+    if (!unsyncedReplicas.isEmpty()) {
       long startNanos = host.runtime().getClock().getMonotonicNanos();
       host.writeAheadLog().sync(() -> submitInput(() -> handleSync(unsyncedReplicas, startNanos)));
     }

@@ -50,9 +50,6 @@ final class PlacementPlanner {
       List<Member> members, int partitionCount, int replicaCount) {
     List<Placement> empty = Collections.nCopies(partitionCount, Placement.getDefaultInstance());
     List<Placement> spread = planPartitions(members, empty, replicaCount);
-    if (System.getenv("TUNING_SCATTERED") != null) {
-      return spread;
-    }
     return planPartitions(members, ReplicaSetOptimizer.planAllSwaps(members, spread), replicaCount);
   }
 
@@ -73,10 +70,6 @@ final class PlacementPlanner {
       List<Member> members, List<Placement> current, int replicaCount) {
     PlacementPlanner planner = new PlacementPlanner(members);
     List<List<String>> groups = new ArrayList<>();
-    int setCount = Integer.parseInt(System.getenv().getOrDefault("TUNING_SETS", "0"));
-    if (setCount > 0 && current.getFirst().getNodesCount() == 0) {
-      current = InitialPlacement.planGroups(members, current.size(), replicaCount, setCount).stream().map(nodes -> Placement.newBuilder().addAllNodes(nodes).build()).toList();
-    }
     for (Placement placement : current) {
       groups.add(new ArrayList<>(placement.getNodesList()));
       planner.replicaCounts.addAll(placement.getNodesList());

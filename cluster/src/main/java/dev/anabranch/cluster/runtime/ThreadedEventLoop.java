@@ -178,7 +178,7 @@ final class ThreadedEventLoop implements EventLoop {
       runTasks(tasks);
       runTasks(urgentTasks);
       socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS);
-      LockSupport.parkNanos(cycleStartNanos + minCycleNanos + Tuning.cycleMicros * 1000L - System.nanoTime());
+      LockSupport.parkNanos(cycleStartNanos + minCycleNanos - System.nanoTime());
     }
   }
 

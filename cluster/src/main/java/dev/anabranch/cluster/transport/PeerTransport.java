@@ -44,20 +44,12 @@ public final class PeerTransport implements Transport {
   public PeerTransport(NodeId localNode, NodeRuntime runtime, PeerNetwork network) {
     this.localNode = localNode;
     this.network = network;
-    this.registry = runtime.getMeterRegistry();
     this.dataLoops = runtime.getDataLoops();
     this.pendingCalls = new PendingCalls(runtime);
     this.malformedFrames = runtime.getMeterRegistry().counter("anabranch.peer.frames.malformed");
     runtime
         .getMeterRegistry()
         .gauge("anabranch.peer.calls.pending", pendingCalls, PendingCalls::getCallCount);
-  }
-
-  private final io.micrometer.core.instrument.MeterRegistry registry;
-  private final java.util.Map<String, Counter> frameCounters = new java.util.concurrent.ConcurrentHashMap<>();
-
-  private void countFrame(String name) {
-    frameCounters.computeIfAbsent(name, _ -> registry.counter("anabranch.peer.sentframes", "name", name)).increment();
   }
 
   /** Starts the network and the delivery of its frames. */
@@ -107,7 +99,6 @@ public final class PeerTransport implements Transport {
     if (isOversized(request)) {
       return CompletableFuture.failedFuture(createOversizeFailure(request));
     }
-    countFrame(method.name());
     PendingCall<R> call = pendingCalls.addCall(target, method, timeout);
     int handlerId = requestHandlers.getHandlerId(method.name());
     ByteString frame =
@@ -136,7 +127,6 @@ public final class PeerTransport implements Transport {
     int handlerId = messageHandlers.getHandlerId(type.name());
     if (!target.equals(localNode)) {
       ByteString frame = Envelope.encodeFrame(Kind.MESSAGE, handlerId, 0, 0, message);
-      countFrame(type.name());
       network.send(target, type.trafficClass(), getCallerStripe(), frame);
       return;
     }

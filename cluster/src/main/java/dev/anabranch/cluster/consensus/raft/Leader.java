@@ -219,32 +219,11 @@ final class Leader {
     }
   }
 
-  boolean sendMessages(boolean mayDefer) {
+  void sendMessages() {
     long replicatedIndex = getReplicatedIndex();
-    boolean hasDeferredEntries = false;
     for (Replicator replicator : replicators.values()) {
-      boolean isDeferrable = mayDefer && transferTarget == null && isSpareVoter(replicator);
-      hasDeferredEntries |= replicator.sendRequests(round, replicatedIndex, isDeferrable);
+      replicator.sendRequests(round, replicatedIndex);
     }
-    requestCampaign();
-    return hasDeferredEntries;
-  }
-
-  /** Returns whether this leader has a majority with the voters that are ahead of {@code voter}. */
-  private boolean isSpareVoter(Replicator voter) {
-    int voterIndex = remoteVoters.indexOf(voter);
-    int aheadCount = 0;
-    for (int index = 0; index < remoteVoters.size() && voterIndex >= 0; index++) {
-      long usefulIndex = remoteVoters.get(index).getUsefulIndex();
-      long lead = usefulIndex - voter.getUsefulIndex();
-      if (usefulIndex >= 0 && (lead > 0 || (lead == 0 && index < voterIndex))) {
-        aheadCount++;
-      }
-    }
-    return voterIndex >= 0 && aheadCount >= (remoteVoters.size() + 1) / 2;
-  }
-
-  private void requestCampaign() {
     if (transferTarget != null && !isCampaignRequested) {
       Replicator target = replicators.get(transferTarget);
       if (target != null && target.isCaughtUp(storage.getLastIndex())) {

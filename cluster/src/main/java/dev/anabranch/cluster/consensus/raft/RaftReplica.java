@@ -137,12 +137,13 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
-  public boolean sendMessages(boolean mayDefer) {
+  public void sendMessages() {
     elector.sendDurableVote();
-    if (leader == null && follower != null) {
+    if (leader != null) {
+      leader.sendMessages();
+    } else if (follower != null) {
       follower.sendResponse();
     }
-    return leader != null && leader.sendMessages(mayDefer);
   }
 
   @Override

@@ -33,7 +33,7 @@ public interface ReplicatedLog {
 
   void advanceCommit();
 
-  boolean sendMessages(boolean mayDefer);
+  void sendMessages();
 
   long getCommitIndex();
 

@@ -40,10 +40,6 @@ final class Replicator {
   private boolean isHeartbeatDue = true;
   private boolean hasResponded;
   private boolean isCopyingState;
-
-  /** False while the member catches up, which is never deferred. */
-  private boolean isDrained;
-
   private int silentTicks;
   private @Nullable Admission admission;
 
@@ -96,11 +92,6 @@ final class Replicator {
         && admission == null
         && !isCopyingState
         && matchIndex >= index;
-  }
-
-  /** Returns the index up to which the member can help to commit, or -1 if it cannot. */
-  long getUsefulIndex() {
-    return isReachable() && admission == null && !isCopyingState ? quorumIndex : -1;
   }
 
   void requestHeartbeat() {
@@ -163,8 +154,7 @@ final class Replicator {
     }
   }
 
-  /** Returns whether entries wait only because {@code mayDefer} allows it. */
-  boolean sendRequests(long round, long replicatedIndex, boolean mayDefer) {
+  void sendRequests(long round, long replicatedIndex) {
     if (nextIndex <= storage.getBaseIndex()) {
       skipTruncatedEntries(round, replicatedIndex);
     }
@@ -172,15 +162,6 @@ final class Replicator {
       isHeartbeatDue = false;
       sendRequest(createRequest(round, replicatedIndex));
     }
-    if (mayDefer && isDrained) {
-      return isReachable() && nextIndex <= storage.getLastIndex();
-    }
-    sendEntries(round, replicatedIndex);
-    isDrained = nextIndex > storage.getLastIndex();
-    return false;
-  }
-
-  private void sendEntries(long round, long replicatedIndex) {
     while (isReachable() && nextIndex <= storage.getLastIndex() && windowBytes < WINDOW_BYTES) {
       List<LogEntry> entries = storage.readEntries(nextIndex, MAX_REQUEST_BYTES);
       if (entries.isEmpty()) {
@@ -210,7 +191,6 @@ final class Replicator {
 
   private void rewindStream(long previousIndex) {
     generation++;
-    isDrained = false;
     nextIndex = previousIndex + 1;
     matchIndex = Math.min(matchIndex, previousIndex);
     window.clear();

@@ -217,7 +217,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       expectRead();
     }
     channel.flush();
-    dev.anabranch.cluster.runtime.Tuning.delayAck(channel, 2);
   }
 
   private void returnUnsentFrames(PeerLink closedLink) {

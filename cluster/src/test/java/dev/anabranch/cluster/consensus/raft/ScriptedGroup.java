@@ -107,7 +107,7 @@ final class ScriptedGroup implements NodeClock {
     do {
       for (RaftReplica replica : replicas) {
         replica.advanceCommit();
-        replica.sendMessages(/* mayDefer= */ false);
+        replica.sendMessages();
       }
       matching = queuedMessages.stream().filter(filter).toList();
       queuedMessages.removeIf(filter);

@@ -261,7 +261,6 @@ final class FrameOutput {
     }
     isFlushScheduled = false;
     context.flush();
-    dev.anabranch.cluster.runtime.Tuning.delayAck(context.channel(), 1);
   }
 
   private boolean hasReadyWaiter() {

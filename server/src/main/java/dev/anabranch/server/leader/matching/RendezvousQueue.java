@@ -335,7 +335,7 @@ final class RendezvousQueue {
   private @Nullable NodeId findStickyWorkerNode() {
     boolean isLive =
         lastFetchingNode != null && context.topology().getLiveNodes().contains(lastFetchingNode);
-    return dev.anabranch.cluster.runtime.Tuning.broadcast == 0 && isLive && isStickyQueue ? lastFetchingNode : null;
+    return isLive && isStickyQueue ? lastFetchingNode : null;
   }
 
   /**
