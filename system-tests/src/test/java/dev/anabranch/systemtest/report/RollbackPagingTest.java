@@ -35,7 +35,7 @@ class RollbackPagingTest {
     return ListRollbacksRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setPageSize(pageSize);
   }
 
-  private abstract static class LongTail extends PaymentFixture {
+  abstract static class LongTail extends PaymentFixture {
     LongTail(int nodeCount, int partitionCount) {
       super(OPTIONS.withNodesPerSite(nodeCount).withPartitionCount(partitionCount));
       startReplicated(AWAIT_RELEASE);
