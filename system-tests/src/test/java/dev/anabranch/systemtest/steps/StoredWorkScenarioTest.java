@@ -61,17 +61,17 @@ final class StoredWorkScenarioTest extends MemoryFixture {
 
   @Test
   void purgeHoldsFewOfTheRetainedRuns() {
-    // The next purge then reads all run rows.
-    purgeCurrentRun();
+    // The purge of a losing branch reads all run rows.
+    WorkflowExecution oldestRun = startRunWithLosingRival();
     List<WorkflowExecution> runs = createRuns();
     List<Long> memoCounts = sampleMemosInRunScans();
 
-    deleteRun(runs.getFirst());
-    scenario.waitUntil("the purge", () -> countRows(PartitionTable.RUN) == RUN_COUNT - 2);
+    deleteRun(oldestRun);
+    scenario.waitUntil("the purge", () -> countRows(PartitionTable.RUN) == RUN_COUNT - 1);
 
     assertThat(memoCounts).isNotEmpty().allMatch(count -> count < 30);
-    assertThat(east.getClient().getHistory(WORKFLOW_ID, runs.get(1).getRunId())).isNotEmpty();
-    assertThat(east.getClient().listRuns()).hasSize(RUN_COUNT - 1);
+    assertThat(east.getClient().getHistory(WORKFLOW_ID, runs.getFirst().getRunId())).isNotEmpty();
+    assertThat(east.getClient().listRuns()).hasSize(RUN_COUNT);
     scenario.finish();
   }
 
@@ -108,12 +108,29 @@ final class StoredWorkScenarioTest extends MemoryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No row names the successor of a run that was current when it was deleted",
-      withExceptions = AssertionError.class)
   void purgeAfterThatOfACurrentRunReadsFewOfTheRetainedRuns() {
     purgeCurrentRun();
     assertPurgeReadsFewRuns();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No row names the successor of a run that was current when it was deleted",
+      withExceptions = AssertionError.class)
+  void purgeAcrossARunThatWasDeletedWhileCurrentReadsFewOfTheRetainedRuns() {
+    WorkflowExecution oldestRun = startWorkflow(createStart(WORKFLOW_ID, 1));
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    purgeCurrentRun();
+    List<WorkflowExecution> runs = createRuns();
+    int[] scannedRowCount = countScannedRunRows();
+
+    deleteRun(oldestRun);
+    scenario.waitUntil("the purge", () -> countRows(PartitionTable.PURGE) == 0);
+
+    assertThat(scannedRowCount[0]).isLessThan(RUN_COUNT / 10);
+    assertThat(countRows(PartitionTable.RUN)).isEqualTo(RUN_COUNT - 1);
+    assertThat(east.getClient().getHistory(WORKFLOW_ID, runs.getFirst().getRunId())).isNotEmpty();
+    scenario.finish();
   }
 
   @Test
@@ -345,6 +362,18 @@ final class StoredWorkScenarioTest extends MemoryFixture {
     }
     scenario.awaitReplication();
     return runs;
+  }
+
+  private WorkflowExecution startRunWithLosingRival() {
+    central.getClient().failOverGracefully();
+    central.holdReplication();
+    central.getClient().startWorkflow(WORKFLOW_ID, new Step.AwaitSignal("release"));
+    east.getClient().failOverByForce();
+    WorkflowExecution run = startWorkflow(createStart(WORKFLOW_ID, 100));
+    scenario.healFaults();
+    scenario.awaitReplication();
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    return run;
   }
 
   private void purgeCurrentRun() {

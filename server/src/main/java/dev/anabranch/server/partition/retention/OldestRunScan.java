@@ -23,17 +23,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the purge of a deletion without reading the runs that remain after the oldest one. It
  * follows the winning branch from the purge boundary: the transition that supersedes a run starts
- * the next one.
+ * the next one. A boundary that is a deletion precedes the first start.
  *
- * <p>It finds no row of a losing branch or before the boundary, and no successor of a run that was
- * current when it was deleted. In these cases there is no plan, and the purge reads all run rows.
+ * <p>It finds no row of a losing branch or before the boundary, and no successor of a run after the
+ * boundary that was current when it was deleted. In these cases there is no plan, and the purge
+ * reads all run rows.
  */
 final class OldestRunScan {
   private static final int RUN_COST = 1;
+
+  /** Only deletions and the receipts of refused requests follow the deletion of a current run. */
+  private static final int MAX_TRANSITIONS_BETWEEN_RUNS = 16;
 
   private final WorkflowStore store;
   private final WorkflowKey key;
@@ -109,22 +114,20 @@ final class OldestRunScan {
   }
 
   private Progress readNextRun(WorkflowRows rows) {
-    Transition start = winner.contains(nextStartId) ? rows.findTransition(nextStartId) : null;
-    List<TransitionRecord> runStarts =
-        start == null
-            ? List.of()
-            : start.getRecordsList().stream().filter(TransitionRecord::hasRunStarted).toList();
-    if (runStarts.size() != 1) {
+    Transition start = findNextStart(rows);
+    List<TransitionRecord> runStarts = start == null ? List.of() : listRunStarts(start);
+    if (start == null || runStarts.size() != 1) {
       return Progress.NEEDS_ALL_RUNS;
     }
+    TransitionId startId = start.getId();
     String runId = runStarts.getFirst().getRunStarted().getRunId();
     List<RunRecord> records = rows.readRunRecords(runId);
     List<RunRecord> superseded =
         RunRecords.filterRecords(records, RunFate.RUN_FATE_SUPERSEDED, winner);
-    boolean isCurrent = nextStartId.equals(snapshot.state().getRun().getFirstTransitionId());
+    boolean isCurrent = startId.equals(snapshot.state().getRun().getFirstTransitionId());
     if (!isCurrent
         && (superseded.size() != 1
-            || !nextStartId.equals(superseded.getFirst().getRun().getFirstTransitionId()))) {
+            || !startId.equals(superseded.getFirst().getRun().getFirstTransitionId()))) {
       return Progress.NEEDS_ALL_RUNS;
     }
     candidates.addRun(records);
@@ -136,6 +139,26 @@ final class OldestRunScan {
     }
     nextStartId = superseded.getFirst().getTransitionId();
     return Progress.CONTINUES;
+  }
+
+  /** Returns the first transition from {@link #nextStartId} on that starts a run, if it is near. */
+  private @Nullable Transition findNextStart(WorkflowRows rows) {
+    List<Transition> transitions = new ArrayList<>(1);
+    if (winner.contains(nextStartId)) {
+      rows.scanTransitions(
+          winner.getRangesFrom(nextStartId),
+          transition ->
+              transitions.add(transition)
+                  && listRunStarts(transition).isEmpty()
+                  && transitions.size() < MAX_TRANSITIONS_BETWEEN_RUNS);
+    }
+    return transitions.isEmpty() || !transitions.getFirst().getId().equals(nextStartId)
+        ? null
+        : transitions.getLast();
+  }
+
+  private static List<TransitionRecord> listRunStarts(Transition transition) {
+    return transition.getRecordsList().stream().filter(TransitionRecord::hasRunStarted).toList();
   }
 
   private boolean purgesLosingBranch(PurgePlan plan) {
