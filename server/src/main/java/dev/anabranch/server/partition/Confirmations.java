@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Tells which transitions of a partition can no longer lose (R9). Called on its loop. */
 public interface Confirmations {
@@ -48,6 +49,12 @@ public interface Confirmations {
    * nor one of its ancestors can lose (R9). It needs no lease.
    */
   boolean isConfirmed(String namespaceId, TransitionId id);
+
+  /**
+   * Returns an immutable set of the transitions that no site can need from this one alone: those
+   * that are now confirmed, or stored at all sites. Any thread can use it.
+   */
+  Predicate<TransitionId> snapshotReplicatedIds(String namespaceId);
 
   /** Completes when {@link #isConfirmed}. Fails with {@code UNAVAILABLE} after {@code timeout}. */
   CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout);

@@ -75,7 +75,9 @@ public final class WorkflowStore implements Partition {
     cache = new WorkflowCache(session, context, slots);
     waiters = new WorkflowWaiters(session, this::readWorkflow);
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
-    packer = new HistoryPacker(session, context, allocator);
+    packer =
+        new HistoryPacker(
+            session, context, allocator, replication.confirmations()::snapshotReplicatedIds);
     headWriter = new HeadWriter(session, context, cache, timerIndex, slots, packer);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
     failures = new WorkflowFailures(session, context);

@@ -46,7 +46,24 @@ final class PackingPolicyTest extends ThreeSiteFixture {
     finishScenario();
   }
 
+  /** Each commit of a packing makes every replica rewrite the rest of the extent. */
+  @Test
+  void backlogOfSeveralBlocksIsPackedInOneCommit() {
+    startReplicated(AWAIT_RELEASE);
+    sendSignalsWithoutWaiting(60);
+
+    scenario.getScheduler().runUntil("the first packing", () -> countPackedSignals(east) > 0);
+
+    assertThat(countPackedSignals(east)).isGreaterThanOrEqualTo(60);
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)).hasSize(60);
+  }
+
   private void sendSignals(int signalCount) {
+    sendSignalsWithoutWaiting(signalCount);
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void sendSignalsWithoutWaiting(int signalCount) {
     var padding = Payload.newBuilder().setData(ByteString.copyFrom(new byte[SIGNAL_BYTES])).build();
     for (int index = 0; index < signalCount; index++) {
       var signal = scenario.getRequests().createSignal(WORKFLOW_ID, "padded").toBuilder();
@@ -54,7 +71,6 @@ final class PackingPolicyTest extends ThreeSiteFixture {
       east.getClient().sendSignal(signal.build());
       scenario.runFor(Duration.ofMillis(200));
     }
-    scenario.runFor(Duration.ofSeconds(5));
   }
 
   private void assertPackedSignalCount(int expectedCount) {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages that pass their own checksums, but are not the expected ones. */
 final class PageDamageTest extends ThreeSiteFixture {
@@ -142,13 +141,35 @@ final class PageDamageTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The origin log is shipped in order, and its transitions are read from the history blocks",
-      withExceptions = AssertionError.class)
   void lostHistoryThatNoStandbyHasStopsNoOtherWorkflow() {
     scenario.getNetwork().cutRoutes(Route.matchReplication());
     sendSignals(30);
+    east.getClient().startWorkflow("padding", AWAIT_RELEASE);
+    sendLargeSignals();
+    scenario.runFor(Duration.ofSeconds(40));
+    east.getNodes().forEach(node -> zeroPages(node, 0, 1));
+    east.getClient().startWorkflow("other", AWAIT_RELEASE);
+
+    east.killNodes();
+    scenario.healFaults();
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(west.getClient().listRuns())
+        .anyMatch(run -> run.getExecution().getWorkflowId().equals("other"));
+  }
+
+  @Test
+  void lostHistoryThatOneStandbyHasReachesTheOther() {
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(Route.matchOneWay("east", "west")));
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(Route.matchOneWay("central", "west")));
+    long packedBytes = east.getCounterTotal("anabranch.partition.packed.bytes");
+    sendSignals(30);
+    assertThat(east.getCounterTotal("anabranch.partition.packed.bytes")).isGreaterThan(packedBytes);
     east.getClient().startWorkflow("padding", AWAIT_RELEASE);
     sendLargeSignals();
     scenario.runFor(Duration.ofSeconds(40));

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Derives confirmations from the namespace's sites and from what its peers have reported. */
 final class PartitionConfirmations implements Confirmations {
@@ -106,6 +107,20 @@ final class PartitionConfirmations implements Confirmations {
   @Override
   public boolean isConfirmed(String namespaceId, TransitionId id) {
     return tracker.isConfirmed(namespaceId, id);
+  }
+
+  @Override
+  public Predicate<TransitionId> snapshotReplicatedIds(String namespaceId) {
+    Map<Long, Long> sequencesByVersion = new HashMap<>();
+    for (OriginLog log : logs.listLogs(namespaceId)) {
+      sequencesByVersion.put(
+          log.getVersion(),
+          Math.max(
+              tracker.computeConfirmedSequence(namespaceId, log.getVersion()),
+              peers.getCommonPosition(log).getSequence()));
+    }
+    return id ->
+        id.getOriginSequence() <= sequencesByVersion.getOrDefault(id.getFailoverVersion(), 0L);
   }
 
   @Override

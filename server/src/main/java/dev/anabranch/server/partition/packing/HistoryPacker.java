@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition.packing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.pages.GroupReader;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -35,6 +38,9 @@ import java.util.function.Supplier;
  *
  * <p>Readers merge rows and blocks, so a lost request only leaves rows for the workflow's next one.
  * The rows of earlier releases are packed in the same way.
+ *
+ * <p>A transition stays a row until another site has it. The origin log is shipped in order, so the
+ * loss of a page with an unshipped transition would stop the replication of the whole partition.
  */
 public final class HistoryPacker {
   private static final Duration BATCH_DELAY = Duration.ofMillis(100);
@@ -45,6 +51,7 @@ public final class HistoryPacker {
   private final LeaderSession session;
   private final PartitionContext context;
   private final PageAllocator allocator;
+  private final Function<String, Predicate<TransitionId>> replicatedIds;
   private final ChecksumBackfill checksumBackfill;
   private final SequencedSet<WorkflowKey> requestedKeys = new LinkedHashSet<>();
 
@@ -53,10 +60,16 @@ public final class HistoryPacker {
 
   private boolean isBatchScheduled;
 
-  public HistoryPacker(LeaderSession session, PartitionContext context, PageAllocator allocator) {
+  /** For {@code replicatedIds}, see {@code Confirmations#snapshotReplicatedIds}. */
+  public HistoryPacker(
+      LeaderSession session,
+      PartitionContext context,
+      PageAllocator allocator,
+      Function<String, Predicate<TransitionId>> replicatedIds) {
     this.session = session;
     this.context = context;
     this.allocator = allocator;
+    this.replicatedIds = replicatedIds;
     checksumBackfill = new ChecksumBackfill(session, context.getRuntime(), this, allocator);
   }
 
@@ -182,22 +195,40 @@ public final class HistoryPacker {
       }
     }
     int maxPageCount = context.getOptions().packing().maxBlockPageCount();
+    Map<String, Predicate<TransitionId>> replicatedIdsByNamespace = new HashMap<>();
+    keys.forEach(key -> replicatedIdsByNamespace.computeIfAbsent(key.namespaceId(), replicatedIds));
     Function<GroupReader, List<PackingPlan>> query =
-        reader ->
-            keys.stream()
-                .map(key -> new PackingPlan(new WorkflowRows(reader, key), maxPageCount))
-                .toList();
+        reader -> readPlans(reader, keys, maxPageCount, replicatedIdsByNamespace);
     Futures.handleOrHalt(
         context.getRuntime(),
         session.awaitCommit().thenCompose(_ -> session.readBulk(query)),
         plans -> {
           plans.forEach(this::stagePlan);
+          keys.subList(plans.size(), keys.size()).reversed().forEach(requestedKeys::addFirst);
           finishBatch(keys, lock);
         },
         failure -> {
           Failures.reportFailure(keys, failure);
           finishBatch(keys, lock);
         });
+  }
+
+  /** Blocks. Omits the last of {@code keys} once the plans have the size of one full plan. */
+  private static List<PackingPlan> readPlans(
+      GroupReader reader,
+      List<WorkflowKey> keys,
+      int maxPageCount,
+      Map<String, Predicate<TransitionId>> replicatedIdsByNamespace) {
+    List<PackingPlan> plans = new ArrayList<>();
+    for (int readBytes = 0;
+        plans.size() < keys.size() && readBytes < PackingPlan.MAX_READ_BYTES;
+        readBytes += plans.getLast().getReadBytes()) {
+      WorkflowKey key = keys.get(plans.size());
+      Predicate<TransitionId> isReplicated =
+          requireNonNull(replicatedIdsByNamespace.get(key.namespaceId()));
+      plans.add(new PackingPlan(new WorkflowRows(reader, key), maxPageCount, isReplicated));
+    }
+    return plans;
   }
 
   private void stagePlan(PackingPlan plan) {
