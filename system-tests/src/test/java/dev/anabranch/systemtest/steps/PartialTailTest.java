@@ -3,13 +3,20 @@ package dev.anabranch.systemtest.steps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.simulator.environment.Route;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.systemtest.fixture.ChargingWorker;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,18 +86,84 @@ class PartialTailTest extends PaymentFixture {
     assertThat(getStepResults(west)).containsExactly("reserve@east");
   }
 
+  /** Waiting for the whole tail repeats no step that is salvaged by input, so nor may the index. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void randomTailUnderLiveSignalsAndRestartsRepeatsNoStep(long seed) {
+    Random random = new Random(seed);
+    var settings = SettingsUpdate.newBuilder();
+    settings.getSalvageByInputActivityTypesBuilder().addNames(ACTIVITY_TYPE);
+    updateSettings(scenario, settings.build());
+    List<String> workflowIds = IntStream.range(0, 20).mapToObj(index -> "w" + index).toList();
+    startOtherWorkflow();
+    ChargingWorker eastWorker = new ChargingWorker(scenario, east);
+    workflowIds.forEach(id -> east.getClient().startWorkflow(id, AWAIT_RELEASE));
+    scenario.awaitReplication();
+    east.holdReplication();
+    for (int round = 0; round < 30; round++) {
+      sendRandomSignals(east, workflowIds, random, 5);
+      sendLargeSignals(random, 3);
+    }
+    scenario.runFor(Duration.ofSeconds(20));
+    east.killNodes();
+    central.getClient().failOverByForce();
+    List<ChargingWorker> centralWorkers = new ArrayList<>();
+    centralWorkers.add(new ChargingWorker(scenario, central));
+    sendRandomSignals(central, workflowIds, random, 20);
+
+    restartEastOnLimitedLink();
+    for (int round = 0; round < 4; round++) {
+      sendRandomSignals(central, workflowIds, random, 10);
+      scenario.runFor(Duration.ofMillis(random.nextInt(8_000)));
+      SimulatedSite site = random.nextBoolean() ? east : central;
+      site.killNodes();
+      site.startNodes();
+      scenario.runFor(Duration.ofSeconds(3));
+      centralWorkers.add(new ChargingWorker(scenario, central));
+    }
+    scenario.healFaults();
+    scenario.runFor(ATTEMPT_TIMEOUT.multipliedBy(3));
+    finishScenario();
+
+    assertThat(eastWorker.getChargedInputs()).hasSize(150);
+    assertThat(centralWorkers)
+        .flatMap(ChargingWorker::getChargedInputs)
+        .doesNotContainAnyElementsOf(eastWorker.getChargedInputs());
+    assertThat(workflowIds)
+        .flatMap(id -> west.getClient().getHistory(id, ""))
+        .filteredOn(HistoryEvent::hasActivityTaskCompletedEventAttributes)
+        .hasSize(150 + 20 + 4 * 10);
+  }
+
+  private void sendRandomSignals(
+      SimulatedSite site, List<String> workflowIds, Random random, int signalCount) {
+    for (int index = 0; index < signalCount; index++) {
+      site.getClient()
+          .signalWorkflow(workflowIds.get(random.nextInt(workflowIds.size())), "invoice");
+      scenario.runFor(Duration.ofMillis(random.nextInt(200)));
+    }
+  }
+
   /** Strands a signal, and behind it the signals of another workflow. Returns the first one. */
   private String strandFirstSignal() {
+    startOtherWorkflow();
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    String firstSignal = sendSignal(east, "first");
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    return firstSignal;
+  }
+
+  private void startOtherWorkflow() {
     var start =
         scenario.getRequests().createStart(OTHER_ID, Payloads.getDefaultInstance()).toBuilder();
     start.getTaskQueueBuilder().setName("without-workers");
     east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    String firstSignal = sendSignal(east, "first");
-    Random random = new Random(1);
+  }
+
+  private void sendLargeSignals(Random random, int signalCount) {
     byte[] incompressibleData = new byte[SIGNAL_BYTES];
-    for (int index = 0; index < SIGNAL_COUNT; index++) {
+    for (int index = 0; index < signalCount; index++) {
       random.nextBytes(incompressibleData);
       var request = scenario.getRequests().createSignal(OTHER_ID, "large").toBuilder();
       request
@@ -99,13 +172,22 @@ class PartialTailTest extends PaymentFixture {
           .setData(ByteString.copyFrom(incompressibleData));
       east.getClient().sendSignal(request.build());
     }
-    return firstSignal;
   }
 
   private void receiveFirstPart(String firstSignal) {
     east.killNodes();
     central.getClient().failOverByForce();
     sendSignal(central, "rival");
+    restartEastOnLimitedLink();
+    central
+        .getClient()
+        .pollUntil(
+            "the re-injection",
+            () -> getSignals(central),
+            signals -> signals.contains(firstSignal));
+  }
+
+  private void restartEastOnLimitedLink() {
     // What the killed process had in flight would queue on the limited link for several seconds.
     scenario.getNetwork().healAll();
     scenario.runFor(Duration.ofSeconds(1));
@@ -114,12 +196,6 @@ class PartialTailTest extends PaymentFixture {
         .limitBandwidth(
             Route.matchReplication().and(Route.matchSite("east")), LINK_BYTES_PER_SECOND);
     east.startNodes();
-    central
-        .getClient()
-        .pollUntil(
-            "the re-injection",
-            () -> getSignals(central),
-            signals -> signals.contains(firstSignal));
   }
 
   private void assertTailIsIncomplete() {
