@@ -49,7 +49,6 @@ public final class PacingBudget {
   private static final double HIGH_TAIL_FACTOR = 0.95;
   private static final int MIN_RATE_PER_LOOP = 400;
   private static final double YIELDING_RATE_SHARE = 0.1;
-  private static final double MIN_RATE_RECOVERY_FACTOR = 1.02;
   private static final int MAX_YIELDING_WINDOWS = 300;
   private static final int INITIAL_RATE_PER_LOOP = 1_500;
   private static final int MAX_RATE_PER_LOOP = 500_000;
@@ -142,7 +141,7 @@ public final class PacingBudget {
       rate = Math.max(rate * IDLE_DECAY_FACTOR, initialRate);
     } else {
       double maxRate = (double) MAX_RATE_PER_LOOP * loopCount;
-      double currentMinRate = Math.min(minRate, rate * MIN_RATE_RECOVERY_FACTOR);
+      double currentMinRate = Math.min(minRate, rate * MAX_INCREASE_FACTOR);
       rate = Math.clamp(rate * computeRateFactor(latencyNanos), currentMinRate, maxRate);
       updateBaseline(
           latencyNanos,
