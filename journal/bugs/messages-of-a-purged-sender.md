@@ -10,3 +10,10 @@
 | The sender's history is purged | Open: `PendingChildCheckTest.signalsOfDeletedSendersArriveAfterADeclaration` is expected to fail |
 
 A partition purges a deleted sender once every site has that partition's deletion. The target's partition at a standby can still lack the effect, and the purge removes the only other copy of the message.
+With purges disabled, the test passes: the scan also repeats the messages of a deleted run. So only a condition for the purge is missing. None of these was built:
+
+| Condition | Cost |
+| --- | --- |
+| The settlement barrier of tombstones has passed | Deleted payloads stay for 12 hours, and for as long as a site is down |
+| All local partitions are complete through the deletion's time, and no scan is due | Each node polls every partition while any purge is pending, and one partition without a leader stops all purges of the site |
+| The same, for the time of the workflow's last confirmed message | Only senders wait, and a poll stays valid for the length of the retention. The head needs that time. This is the next step |

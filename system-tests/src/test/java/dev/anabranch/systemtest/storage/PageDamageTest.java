@@ -99,6 +99,8 @@ final class PageDamageTest extends ThreeSiteFixture {
 
     deleteWorkflow();
     verifyBackup();
+    scenario.runFor(Duration.ofMinutes(2));
+    assertThat(east.getNodes()).allMatch(this::hasCompleteChecksums);
   }
 
   @Test

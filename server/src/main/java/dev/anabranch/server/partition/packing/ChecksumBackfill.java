@@ -7,6 +7,7 @@ import dev.anabranch.cluster.consensus.WriteBatch;
 import dev.anabranch.cluster.pages.GroupReader;
 import dev.anabranch.cluster.pages.PageChecksums;
 import dev.anabranch.cluster.pages.PageWrite;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -30,12 +31,14 @@ import org.slf4j.LoggerFactory;
  * Writes the {@link PageChecksums} of the history blocks of format version 4, once their frames
  * have passed their check. That read repairs the leader's pages. Confined to the session's loop.
  *
- * <p>While a block is corrupt on every replica, the backfill stays incomplete, and each new leader
+ * <p>While a block is corrupt on every replica, the backfill stays incomplete, and each retry
  * reports its workflow.
  */
 final class ChecksumBackfill {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChecksumBackfill.class);
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
+  private static final Backoff RETRY_BACKOFF =
+      new Backoff(Duration.ofMinutes(1), Duration.ofDays(1));
   private static final int BATCH_SIZE = 16;
 
   private final LeaderSession session;
@@ -45,6 +48,7 @@ final class ChecksumBackfill {
   private byte[] startKey = PartitionTable.HISTORY_BLOCK.startKey().build();
   private long discardCount;
   private boolean hasFailed;
+  private Duration retryDelay = Duration.ZERO;
 
   ChecksumBackfill(
       LeaderSession session, NodeRuntime runtime, HistoryPacker packer, PageAllocator allocator) {
@@ -78,11 +82,23 @@ final class ChecksumBackfill {
           // Abandoned pages have content and no block, until they have been zeroed.
           if (hasMore || allocator.hasAbandonedPages()) {
             session.getLoop().schedule(BATCH_INTERVAL, this::runBatch);
-          } else if (!hasFailed) {
+          } else if (hasFailed) {
+            scheduleRetry();
+          } else {
             PageChecksums.markComplete(session);
           }
         },
-        failure -> Failures.reportFailure(session.getGroupId(), failure));
+        failure -> {
+          Failures.reportFailure(session.getGroupId(), failure);
+          scheduleRetry();
+        });
+  }
+
+  private void scheduleRetry() {
+    startKey = PartitionTable.HISTORY_BLOCK.startKey().build();
+    hasFailed = false;
+    retryDelay = RETRY_BACKOFF.getNextDelay(retryDelay);
+    session.getLoop().schedule(retryDelay, this::runBatch);
   }
 
   private CompletableFuture<Boolean> backfillBatch(List<WorkflowKey> keys) {
