@@ -210,7 +210,7 @@ final class SlowNodeDetector {
     }
     if (hasRecovered && hasHeldFor(conditionStartNanos, name, true, recoveryTime)) {
       LOG.info("Node {} serves again after {} s of normal latency", name, recoveryTime.toSeconds());
-    } else if (2 * listServingNames(state).size() <= nodeCount) {
+    } else if (2L * listServingNames(state).size() <= nodeCount) {
       LOG.warn("The slow node {} serves again, because at most half of the nodes serve", name);
     } else {
       return node;
@@ -243,7 +243,7 @@ final class SlowNodeDetector {
     return names.size() - servingCount < limit
         || (hasCutLink
             && evictedCount <= limit
-            && 2 * (servingCount - 1) > countAvailableNodes(state));
+            && 2L * (servingCount - 1) > countAvailableNodes(state));
   }
 
   private long countAvailableNodes(SiteState state) {
