@@ -106,11 +106,8 @@ public interface Partition {
   /** Call it from the service's factory. Hooks run in the order in which they were added. */
   void addDecisionHook(DecisionHook hook);
 
-  /**
-   * Delays further calls of {@link #updateWorkflow} for {@code key} until the result has run. An
-   * update that is submitted in that loop task precedes the delayed ones.
-   */
-  Runnable holdUpdates(WorkflowKey key);
+  /** Delays further calls of {@link #updateWorkflow} for {@code key} until their release. */
+  UpdateHold holdUpdates(WorkflowKey key);
 
   /** Call it from the service's factory. */
   void addStateListener(StateListener listener);

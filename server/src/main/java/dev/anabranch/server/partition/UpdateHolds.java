@@ -4,9 +4,12 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,35 +21,59 @@ final class UpdateHolds {
   private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(5);
 
   private final LeaderSession session;
-  private final Map<WorkflowKey, CompletableFuture<Void>> holds = new HashMap<>();
+  private final Map<WorkflowKey, Hold> holds = new HashMap<>();
 
   UpdateHolds(LeaderSession session) {
     this.session = session;
   }
 
-  /** Returns the end of the hold of {@code key}, if there is one. */
+  /** Returns when one more update of {@code key} may proceed, or null if it need not wait. */
   @Nullable CompletableFuture<Void> findHold(WorkflowKey key) {
-    return holds.get(key);
+    Hold hold = holds.get(key);
+    if (hold == null) {
+      return null;
+    }
+    hold.waiters.add(new CompletableFuture<>());
+    return hold.waiters.getLast();
   }
 
   /** See {@link Partition#holdUpdates}. */
-  Runnable holdUpdates(WorkflowKey key) {
-    CompletableFuture<Void> hold = new CompletableFuture<>();
-    if (holds.putIfAbsent(key, hold) != null) {
-      return () -> {};
+  UpdateHold holdUpdates(WorkflowKey key) {
+    Hold hold = new Hold(key);
+    if (holds.putIfAbsent(key, hold) == null) {
+      session.getLoop().schedule(HOLD_TIMEOUT, hold::releaseUpdates);
     }
-    Runnable release =
-        () -> {
-          if (holds.remove(key, hold)) {
-            session.getLoop().execute(() -> hold.complete(null));
-          }
-        };
-    session.getLoop().schedule(HOLD_TIMEOUT, release);
-    return release;
+    return hold;
   }
 
   void close() {
-    holds.values().forEach(hold -> hold.completeExceptionally(Failures.createSessionClosedError()));
+    List<CompletableFuture<Void>> waiters =
+        holds.values().stream().flatMap(hold -> hold.waiters.stream()).toList();
     holds.clear();
+    waiters.forEach(waiter -> waiter.completeExceptionally(Failures.createSessionClosedError()));
+  }
+
+  private final class Hold implements UpdateHold {
+    private final WorkflowKey key;
+
+    /** One future each, because the dependents of a shared one would run in reverse order. */
+    private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
+
+    Hold(WorkflowKey key) {
+      this.key = key;
+    }
+
+    @Override
+    public <T> T releaseUpdatesAfter(Supplier<T> firstUpdate) {
+      boolean wasHeld = holds.remove(key, this);
+      try {
+        return firstUpdate.get();
+      } finally {
+        if (wasHeld) {
+          waiters.forEach(waiter -> waiter.complete(null));
+          waiters.clear();
+        }
+      }
+    }
   }
 }

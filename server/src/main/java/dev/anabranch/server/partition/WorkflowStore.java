@@ -330,7 +330,7 @@ public final class WorkflowStore implements Partition {
   }
 
   @Override
-  public Runnable holdUpdates(WorkflowKey key) {
+  public UpdateHold holdUpdates(WorkflowKey key) {
     return holds.holdUpdates(key);
   }
 

@@ -134,6 +134,37 @@ class MovingTargetTest extends PaymentFixture {
   }
 
   @Test
+  void signalsThatWaitForAResetKeepTheirOrder() {
+    String runId = startReplicatedWithWorker(AWAIT_RELEASE);
+    CompletableFuture<Code> code =
+        sendAttempt(
+            east,
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            requests.createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 4));
+    List<String> signalIds = new ArrayList<>();
+    List<CompletableFuture<Code>> signalCodes = new ArrayList<>();
+
+    for (int readCount = 0; readCount < 2; readCount++) {
+      BackgroundTaskHold read =
+          east.getNodes().getFirst().getMachine().holdBackgroundTask("HistoryReader");
+      scenario.waitUntil("a read of the history", read::hasTask);
+      for (int index = 0; index < 3; index++) {
+        var signal = requests.createSignal(WORKFLOW_ID, "note");
+        signalIds.add(signal.getRequestId());
+        signalCodes.add(
+            sendAttempt(east, WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal));
+        scenario.runFor(Duration.ofMillis(50));
+      }
+      read.releaseTask();
+    }
+    scenario.runFor(ROUND_TRIP.multipliedBy(2));
+
+    assertThat(code).isCompletedWithValue(Code.OK);
+    assertThat(signalCodes).allMatch(each -> each.getNow(Code.UNKNOWN) == Code.OK);
+    assertThat(getSignals(east)).isEqualTo(signalIds);
+  }
+
+  @Test
   void coreWorkerAnswersAQueryBetweenShortSteps() {
     east.startWorker(WorkerOptions.CORE);
     east.getClient()

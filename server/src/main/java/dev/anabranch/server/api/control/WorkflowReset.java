@@ -21,6 +21,7 @@ import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.server.leader.workflow.LeaderCall;
 import dev.anabranch.server.leader.workflow.StartLookup;
 import dev.anabranch.server.partition.RunHistory;
+import dev.anabranch.server.partition.UpdateHold;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
@@ -76,8 +77,8 @@ final class WorkflowReset {
   }
 
   private CompletableFuture<String> resetRun(String baseRunId) {
-    Runnable releaseHold =
-        call.isRetry() ? call.getPartition().holdUpdates(call.getKey()) : () -> {};
+    UpdateHold hold =
+        call.isRetry() ? call.getPartition().holdUpdates(call.getKey()) : UpdateHold.NONE;
     return readRun(
             baseRunId,
             (run, event) ->
@@ -89,13 +90,13 @@ final class WorkflowReset {
                     .thenCompose(this::readAbandonedRuns)
                     .thenCompose(last -> readSignalsOfEarlierResets(base, last))
                     .thenCompose(
-                        last -> {
-                          releaseHold.run();
-                          return call.updateWorkflow(
-                              List.of(InputIds.forStart(request.getRequestId())),
-                              update -> decideReset(update, base, last));
-                        }))
-        .whenComplete((_, _) -> releaseHold.run());
+                        last ->
+                            hold.releaseUpdatesAfter(
+                                () ->
+                                    call.updateWorkflow(
+                                        List.of(InputIds.forStart(request.getRequestId())),
+                                        update -> decideReset(update, base, last)))))
+        .whenComplete((_, _) -> hold.releaseUpdates());
   }
 
   /** Collects the events of the runs that continued from {@code history}, and returns the last. */
