@@ -25,6 +25,9 @@ public final class Outbox {
 
   /** Enqueues {@code message} with the current run as its sender. */
   public static void enqueueMessage(Decision decision, WorkflowMessage.Builder message) {
+    if (message.getInitiatedEventId() != 0) {
+      message.setCommandVersion(decision.getFailoverVersion());
+    }
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setMessageEnqueued(message.setSender(decision.getExecution())));

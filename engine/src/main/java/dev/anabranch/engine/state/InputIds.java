@@ -8,6 +8,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.update.v1.Request;
 import java.util.Optional;
 import java.util.Set;
@@ -193,9 +194,18 @@ public final class InputIds {
     return forCall("/stop/" + inputId);
   }
 
-  /** The key of the failure with which the run {@code senderRunId} is answered for a message. */
-  public static String forMessageFailure(String senderRunId, String messageId) {
-    return forCall("/failure/" + senderRunId + "/" + messageId);
+  /**
+   * The key of the failure with which {@code message} is answered. A message that a reset run sends
+   * again, or whose command has rolled back and is issued again, is decided anew.
+   */
+  public static String forMessageFailure(WorkflowMessage message) {
+    return forCall(
+        "/failure/"
+            + message.getSender().getRunId()
+            + "/"
+            + message.getId()
+            + "/"
+            + message.getCommandVersion());
   }
 
   /** The key of a pause, or of an unpause unless {@code isPause}. */

@@ -6,6 +6,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.simulator.ledger.WorkflowTree;
+import dev.anabranch.systemtest.fixture.DeclaredLoss;
 import dev.anabranch.systemtest.fixture.ManualTasks;
 import dev.anabranch.systemtest.fixture.PartitionLeaders;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
@@ -15,6 +16,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -68,6 +70,28 @@ class FailedMessageTest extends PaymentFixture {
 
     central.getClient().awaitEvents(senderId, kind.failureType, 1);
     assertThat(central.getClient().getHistory(WORKFLOW_ID, "")).isEqualTo(expectedHistory);
+  }
+
+  @Test
+  void commandThatIsIssuedAgainAfterItsLossIsDecidedAnew() {
+    scenario.runFor(Duration.ofSeconds(10));
+    String senderId = selectSenderOfAnotherLeader();
+    east.getClient().startWorkflow(senderId, AWAIT_RELEASE);
+    scenario.awaitReplication();
+    leaders.holdReplicationToWest(senderId);
+    issueCommand(east, senderId, createCommand(Kind.SIGNAL));
+    east.getClient().awaitEvents(senderId, Kind.SIGNAL.failureType, 1);
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(1));
+    DeclaredLoss.declareOtherSitesLost(scenario, "west");
+    assertThat(describeRun(west, "").hasCloseTime()).isFalse();
+    assertThat(west.getClient().getHistory(senderId, ""))
+        .noneMatch(HistoryEvent::hasSignalExternalWorkflowExecutionInitiatedEventAttributes);
+
+    issueCommand(west, senderId, createCommand(Kind.SIGNAL));
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(getSignals(west)).hasSize(1);
   }
 
   private String selectSenderOfAnotherLeader() {

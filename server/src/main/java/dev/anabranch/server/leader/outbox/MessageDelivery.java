@@ -289,9 +289,8 @@ final class MessageDelivery {
         && (reply.getOutcome() != Outcome.OUTCOME_ALREADY_EXISTS || hasCheckedConflict);
   }
 
-  /** The run of a reset can send the message of its base run again, which is decided anew. */
   private String getFailureKey() {
-    return InputIds.forMessageFailure(message.getSender().getRunId(), message.getId());
+    return InputIds.forMessageFailure(message);
   }
 
   private DeliverMessageResponse.Builder createResponse(
