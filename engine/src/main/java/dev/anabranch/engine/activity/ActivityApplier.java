@@ -111,6 +111,7 @@ public final class ActivityApplier {
           activity
               .setAttempt(activity.getAttempt() + 1)
               .setFailedAttemptVersion(activity.getStartTransitionId().getFailoverVersion())
+              .setFailedAttemptStartId(activity.getStartTransitionId())
               .setLastFailure(failed.getFailure())
               .setLastFailureTimeMillis(timeMillis);
           setAttemptTime(activity, failed.getRetryTimeMillis(), timeMillis);

@@ -257,13 +257,18 @@ public final class SalvageHandler {
     if (Activities.isRunning(activity)) {
       return !loser.contains(activity.getStartTransitionId());
     }
-    // The state has only the version of a failed attempt, so that version's last ID stands for it.
     long failedVersion = activity.getFailedAttemptVersion();
-    return failedVersion != 0
-        && tree.getWinningBranch().ranges().stream()
-            .filter(range -> range.failoverVersion() == failedVersion)
-            .map(TransitionRange::getLastId)
-            .noneMatch(loser::contains);
+    if (failedVersion == 0) {
+      return false;
+    }
+    if (activity.getFailedAttemptStartId().getFailoverVersion() == failedVersion) {
+      return !loser.contains(activity.getFailedAttemptStartId());
+    }
+    // An earlier release stored only the version, so that version's last ID stands for the start.
+    return tree.getWinningBranch().ranges().stream()
+        .filter(range -> range.failoverVersion() == failedVersion)
+        .map(TransitionRange::getLastId)
+        .noneMatch(loser::contains);
   }
 
   /**

@@ -18,10 +18,10 @@ import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * An acknowledged step is committed, and a site never starts a step whose result it stores, on any
@@ -125,38 +125,31 @@ final class SavedStepInvariant implements Invariant {
   }
 
   /**
-   * A site keeps the last failure of a step. A branch continues with its own attempts if it has
-   * started one, or an operator has changed the activity, since its fork from that failure.
+   * A branch continues with its own attempts if it has started one, or an operator has changed the
+   * activity, since its fork from a failure. A site keeps only the last failure of a step, so an
+   * earlier one is superseded once an attempt has started under a later version.
    */
   private void checkNotFailed(StoredTransition dispatch, RunEvent step) {
     long stepHash = step.getScheduledStepsHash();
-    StoredTransition failure =
+    List<StoredTransition> starts = startsByStep.get(stepHash);
+    List<StoredTransition> failures =
         failuresByStep.get(stepHash).stream()
             .filter(each -> each.wasKnownBefore(dispatch))
-            .max(Comparator.comparingLong(StoredTransition::getVersion))
-            .orElse(null);
-    if (failure == null) {
-      return;
+            .toList();
+    for (StoredTransition failure : failures) {
+      Predicate<StoredTransition> isLater = other -> other.getVersion() > failure.getVersion();
+      Predicate<StoredTransition> isOwn =
+          other -> dispatch.descendsFrom(other) && !failure.descendsFrom(other);
+      verify(
+          starts.stream().anyMatch(isOwn)
+              || changesByStep.get(stepHash).stream().anyMatch(isOwn)
+              || (failures.stream().anyMatch(isLater) && starts.stream().anyMatch(isLater)),
+          "%s starts %s, although %s stores its failure in %s",
+          dispatch,
+          step,
+          dispatch.getOriginSite(),
+          failure);
     }
-    List<StoredTransition> ownTransitions =
-        dispatch.getBranch().stream().filter(each -> !failure.descendsFrom(each)).toList();
-    // The state has only the version under which a failed attempt started.
-    boolean canHaveOwnAttempt =
-        startsByStep.get(stepHash).stream()
-            .filter(dispatch::descendsFrom)
-            .filter(start -> !dispatch.descendsFrom(failure) || !failure.descendsFrom(start))
-            .anyMatch(
-                start ->
-                    ownTransitions.stream()
-                        .anyMatch(own -> own.getVersion() == start.getVersion()));
-    verify(
-        canHaveOwnAttempt
-            || changesByStep.get(stepHash).stream().anyMatch(ownTransitions::contains),
-        "%s starts %s, although %s stores its failure in %s",
-        dispatch,
-        step,
-        dispatch.getOriginSite(),
-        failure);
   }
 
   /** A released attempt has reached no worker, and leaves no trace in the state. */
