@@ -23,8 +23,5 @@
   - Retention keeps their runs, so lists show them for longer. A new leader loads each of these workflows once, paced.
   - A deletion by run ID gets `UNAVAILABLE`, and a batch deletion defers such runs.
   - After two failovers, a stranded signal stays pending if it would be recorded as late, or would reopen the run. A tester (a model) found that the first version let it reopen the run.
-  - **Open, and caused by this fix:** a run that closed in the stranded tail of an *earlier* failover is never confirmed, because nothing descends from its tip. While a later site is down, whatever needs that confirmation gets `UNAVAILABLE`:
-    a query on a Core worker, a cancellation that names the run, and with multi-site durability its result. Before, each of these claimed the version and could roll back a start.
-    Next step: when a window closes, append an entry to the current log which says so. Once that is confirmed, so is every earlier tip that still wins. That would also remove most uses of the last exception above.
-    `runThatClosedInAnEarlierTailCanBeQueriedWhileASiteIsDown` is the expected failure.
+  - A run that closed in the stranded tail of an *earlier* failover was never confirmed. [That regression is fixed](close-in-an-earlier-tail.md).
 - **Why the simulator missed it:** `StrandedStartInvariant` checked only the answers to signals. A reported rollback inside the lag window satisfied every other invariant.

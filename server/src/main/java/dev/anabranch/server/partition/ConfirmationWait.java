@@ -40,7 +40,7 @@ public final class ConfirmationWait {
 
   /** Makes {@code update} wait for its branch. Only a descendant confirms an earlier version. */
   public static void requireConfirmedTip(WorkflowTransaction update) {
-    if (!update.isWorkflowUnknown() || !update.isTipConfirmed()) {
+    if (!update.isWorkflowUnknown() || !update.isTipFinal()) {
       update.getDecision().claimVersion();
     }
     update.getConfirmationWait().requireConfirmation();
@@ -91,11 +91,11 @@ public final class ConfirmationWait {
    * Gives a decision without records a transition, if its result depends on an unconfirmed tip of
    * an earlier version. Only a descendant can confirm such a tip.
    */
-  static void claimUnconfirmedTip(Decision decision, Confirmations confirmations) {
+  static void claimUnconfirmedTip(WorkflowTransaction update) {
+    Decision decision = update.getDecision();
     if (MultiSiteSteps.coversEveryWrite(decision.getContext().settings())
         && !decision.hasRecords()
-        && !confirmations.isConfirmed(
-            decision.getContext().namespaceId(), decision.getParentState().getTipId())) {
+        && !update.isTipFinal()) {
       decision.claimVersion();
     }
   }

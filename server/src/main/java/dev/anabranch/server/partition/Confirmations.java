@@ -56,6 +56,12 @@ public interface Confirmations {
    */
   Predicate<TransitionId> snapshotReplicatedIds(String namespaceId);
 
+  /**
+   * Returns whether {@code id} is in a stranded tail that every site stores with all its rivals. If
+   * it is on this site's winning branch, it can then no longer lose, although it is not confirmed.
+   */
+  boolean isSettled(String namespaceId, TransitionId id);
+
   /** Completes when {@link #isConfirmed}. Fails with {@code UNAVAILABLE} after {@code timeout}. */
   CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout);
 

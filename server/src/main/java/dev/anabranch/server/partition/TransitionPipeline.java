@@ -148,7 +148,7 @@ public final class TransitionPipeline {
       for (DecisionHook hook : hooks) {
         hook.extendDecision(update);
       }
-      ConfirmationWait.claimUnconfirmedTip(update.getDecision(), replication.confirmations());
+      ConfirmationWait.claimUnconfirmedTip(update);
       if (update.canRollBackStart()) {
         throw UnknownWorkflows.createError(entry.getKey(), replication.lagWindows());
       }

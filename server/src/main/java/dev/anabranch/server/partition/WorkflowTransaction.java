@@ -246,6 +246,14 @@ public final class WorkflowTransaction {
         .isConfirmed(getKey().namespaceId(), decision.getParentState().getTipId());
   }
 
+  /** Returns whether this decision's parent is confirmed, or {@link Confirmations#isSettled}. */
+  boolean isTipFinal() {
+    return isTipConfirmed()
+        || replication
+            .confirmations()
+            .isSettled(getKey().namespaceId(), decision.getParentState().getTipId());
+  }
+
   /** Returns whether the workflow has transitions of a stranded tail that is still arriving. */
   public boolean hasPartialTail() {
     return replication

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.simulator.client.RequestFactory;
@@ -254,7 +255,8 @@ class UnknownWorkflowTest extends PaymentFixture {
 
   @Test
   @ExpectedToFail(
-      value = "A tip that arrived after its fence is confirmed only by a descendant",
+      value =
+          "The later site fails before it has told the others that it wrote no rival of the tail",
       withExceptions = AssertionError.class)
   void runThatClosedInAnEarlierTailCanBeQueriedWhileASiteIsDown() {
     startReplicated();
@@ -271,6 +273,71 @@ class UnknownWorkflowTest extends PaymentFixture {
     var code = sendAttempt(west, getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
 
     assertThat(scenario.getScheduler().awaitResult(code)).isEqualTo(Code.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runThatClosedInASettledTailIsServedWhileASiteIsDown(boolean isMultiSite) {
+    String runId = startReplicated();
+    strandClose();
+    finishScenario();
+    scenario.runFor(Duration.ofSeconds(5));
+    if (isMultiSite) {
+      updateSettings(
+          scenario,
+          SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
+    }
+    central.killNodes();
+    west.getClient().failOverByForce();
+    awaitDetachment(west);
+    west.killNodes();
+    west.startNodes();
+    west.getClient().awaitActive();
+    int transitionCount = scenario.getLedger().getTransitionCount();
+
+    assertThat(cancelAtWest(runId)).isEqualTo(Code.OK);
+    west.getClient().awaitResult(WORKFLOW_ID);
+    west.startWorker(WorkerOptions.CORE);
+    var code = sendAttempt(west, getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
+    assertThat(scenario.getScheduler().awaitResult(code)).isEqualTo(Code.OK);
+
+    assertThat(scenario.getLedger().getTransitionCount()).isEqualTo(transitionCount);
+  }
+
+  @Test
+  void closeInAnEarlierTailIsNotFinalWhileALaterTailCanHaveARival() {
+    String runId = startReplicated();
+    NetworkFault eastTail = strandClose();
+    central.holdReplication();
+    sendSignal(central, "rival");
+    eastTail.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+    central.killNodes();
+    west.getClient().failOverByForce();
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+
+    assertThat(cancelAtWest(runId)).isEqualTo(Code.UNAVAILABLE);
+
+    finishScenario();
+    assertThat(describeRun(west, runId).hasCloseTime()).isFalse();
+  }
+
+  private NetworkFault strandClose() {
+    NetworkFault tail = east.holdReplication();
+    SimulatedWorker worker = east.startWorker();
+    east.getClient().awaitResult(WORKFLOW_ID);
+    worker.kill();
+    central.getClient().failOverByForce();
+    return tail;
+  }
+
+  private Code cancelAtWest(String runId) {
+    var request = requests.createCancel(WORKFLOW_ID).toBuilder();
+    request.getWorkflowExecutionBuilder().setRunId(runId);
+    return scenario
+        .getScheduler()
+        .awaitResult(sendAttempt(west, getRequestCancelWorkflowExecutionMethod(), request.build()));
   }
 
   private String strandStart() {

@@ -111,6 +111,9 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
       return TransitionIds.NONE;
     }
     if (isWorkflowUnknown()) {
+      if (partition.getConfirmations().isSettled(update.getKey().namespaceId(), id)) {
+        return TransitionIds.NONE;
+      }
       throw createUnknownWorkflowError();
     }
     update.getDecision().claimVersion();

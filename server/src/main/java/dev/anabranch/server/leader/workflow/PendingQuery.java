@@ -240,7 +240,9 @@ final class PendingQuery {
     Confirmations confirmations = partition.getConfirmations();
     TransitionId lastId = run.getLastEventTransitionId();
     boolean isConfirmed =
-        lastId.equals(confirmedId) || confirmations.isConfirmed(key.namespaceId(), lastId);
+        lastId.equals(confirmedId)
+            || confirmations.isConfirmed(key.namespaceId(), lastId)
+            || confirmations.isSettled(key.namespaceId(), lastId);
     if (QueryTasks.ignoresRefusals(poller) && !isConfirmed) {
       phase = Phase.AWAITING_CONFIRMATION;
       continueAfter(update.getCommit(), this::awaitConfirmation);

@@ -2,6 +2,7 @@ package dev.anabranch.server.multisite.replication;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Fields;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -29,6 +30,7 @@ final class ConfirmationTracker {
   private final OriginLogs logs;
   private final VersionFences fences;
   private final CompleteVersions completeVersions;
+  private final SettledTails settledTails;
   private final ConditionWaiters waiters;
   private final Map<OriginLog, PeerReports> reportsByLog = new HashMap<>();
 
@@ -37,12 +39,18 @@ final class ConfirmationTracker {
     this.logs = logs;
     this.fences = fences;
     this.completeVersions = new CompleteVersions(session, logs, fences);
+    this.settledTails =
+        new SettledTails(session, logs, completeVersions, this::getConfirmedSequence);
     this.waiters = new ConditionWaiters(session);
     logs.addCommitListener(this::releaseWaiters);
   }
 
   boolean isConfirmed(String namespaceId, TransitionId id) {
     return id.getOriginSequence() <= computeConfirmedSequence(namespaceId, id.getFailoverVersion());
+  }
+
+  SettledTails getSettledTails() {
+    return settledTails;
   }
 
   long computeConfirmedSequence(String namespaceId, long version) {
@@ -82,12 +90,14 @@ final class ConfirmationTracker {
         NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
     for (OriginLog log : logs.listLogs(namespaceId)) {
       updateConfirmedSequence(log);
-      namespace
-          .addWatermarks(log.getCommitted())
-          .addConfirmationsBuilder()
-          .setFailoverVersion(log.getVersion())
-          .setAcceptedSequence(getAcceptedSequence(session.getLocalSite(), log))
-          .setConfirmedSequence(getConfirmedSequence(log));
+      LogConfirmation.Builder confirmation =
+          namespace
+              .addWatermarks(log.getCommitted())
+              .addConfirmationsBuilder()
+              .setFailoverVersion(log.getVersion())
+              .setAcceptedSequence(getAcceptedSequence(session.getLocalSite(), log))
+              .setConfirmedSequence(getConfirmedSequence(log));
+      Fields.copyIfSet(log.getDescriptor().getSettledTail(), confirmation::setSettledTail);
     }
     return namespace.addAllCompleteVersions(completeVersions.listVersions(namespaceId));
   }
@@ -128,6 +138,7 @@ final class ConfirmationTracker {
         }
         LogConfirmation confirmation = namespace.getConfirmations(index);
         getReports(log).raiseConfirmedSequence(confirmation.getConfirmedSequence());
+        log.raiseSettledTail(confirmation.getSettledTail());
         recordAcceptance(report.getSite(), log, confirmation.getAcceptedSequence());
       }
     }

@@ -8,6 +8,7 @@ import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.PeerProgress;
+import dev.anabranch.protocol.replication.SettledTail;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -180,6 +181,12 @@ final class OriginLog {
   void raiseConfirmedSequence(long sequence) {
     if (sequence > descriptor.getConfirmedSequence()) {
       storeDescriptor(descriptor.toBuilder().setConfirmedSequence(sequence).build());
+    }
+  }
+
+  void raiseSettledTail(SettledTail settled) {
+    if (settled.getSequence() > descriptor.getSettledTail().getSequence()) {
+      storeDescriptor(descriptor.toBuilder().setSettledTail(settled).build());
     }
   }
 

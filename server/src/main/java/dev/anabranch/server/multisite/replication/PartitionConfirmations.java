@@ -124,6 +124,11 @@ final class PartitionConfirmations implements Confirmations {
   }
 
   @Override
+  public boolean isSettled(String namespaceId, TransitionId id) {
+    return tracker.getSettledTails().isSettled(namespaceId, id);
+  }
+
+  @Override
   public CompletableFuture<Void> awaitConfirmed(
       String namespaceId, TransitionId id, Duration timeout) {
     peers.expediteShipping(namespaceId, id);

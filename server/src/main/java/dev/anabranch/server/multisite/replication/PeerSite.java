@@ -450,6 +450,7 @@ final class PeerSite {
         recordDrain(log);
         notifyProgress(log);
       }
+      confirmations.getSettledTails().settleTails(namespaceId, peers);
       if (!session.isStoredAt(namespaceId, site) || logs.isAtPositions(namespaceId, watermarks)) {
         confirmations.storeConfirmedSequences(List.of(namespaceId));
         exchangeState.markIdle(namespaceId);
