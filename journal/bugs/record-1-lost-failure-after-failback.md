@@ -20,4 +20,4 @@ It still checks only the failure of the highest version, and accepts a start bef
 Both remaining cases are closed. The second hid a real fault: with a shared failed attempt and any stranded transition of its version, a step whose final failure the site stored was attempted again.
 The state now has the ID of the failed attempt's start, and the earlier rule applies only to a state that an earlier release has folded. That costs about 10 bytes per retried activity.
 The invariant asks the tree for each start, and checks each failure. It excuses one that a later failure has superseded, as it did before the fix.
-Test: `SalvageTest.lostFailureIsSalvagedIfTheWinnerHasOnlyAnAttemptThatBothBranchesShare`.
+Test: `SharedAttemptSalvageTest.lostFailureIsSalvagedIfTheWinnerHasOnlyAnAttemptThatBothBranchesShare`.

@@ -261,24 +261,6 @@ class SalvageTest {
     assertThat(eastAfterFailback.salvageFrom(central)).isZero();
   }
 
-  @Test
-  void lostFailureIsSalvagedIfTheWinnerHasOnlyAnAttemptThatBothBranchesShare() {
-    TestBranch east = TestBranch.createStarted();
-    east.completeTask(
-        scheduleActivity(
-            "charge",
-            command -> command.getRetryPolicyBuilder().addNonRetryableErrorTypes("Declined")));
-    east.failActivity(east.startActivity(5), "Busy");
-    TestBranch central = east.fork();
-    east.signal("is stranded");
-    central.advanceTime(60_000);
-    central.failActivity(central.startActivity(5), "Declined");
-    TestBranch eastAfterFailback = east.fork();
-    eastAfterFailback.signal("claims the branch");
-
-    assertThat(eastAfterFailback.salvageFrom(central)).isOne();
-  }
-
   /** Apart from the names, the server sees the same as in the next test. */
   @Test
   void resultIsSalvagedAlthoughATimerFollowedItAndTheWinnerHasANewSignal() {
