@@ -16,6 +16,7 @@
   | Claim each closed run when its tail arrives | One more transition per workflow, in the middle of the reconciliation |
 
 - **Tests:** in `UnknownWorkflowTest`, `runThatClosedInASettledTailIsServedWhileASiteIsDown`. `closeInAnEarlierTailIsNotFinalWhileALaterTailCanHaveARival` shows the case that must still wait.
+- **Check:** in 200 random seeds, 390 tails settled. A temporary probe in the branch switch saw no settled tip lose at any site.
 - **Remains:** `runThatClosedInAnEarlierTailCanBeQueriedWhileASiteIsDown` is unchanged, and still an expected failure. It kills central at the moment when all sites have the tail, 334 ms after the link heals,
   and the tail would have settled 1.5 s later. Until a message that central sent after storing the tail arrives, west cannot tell this from the case with a rival.
 - **Cost:** one field per stranded log in its descriptor and in exchanges. A tail settles only while all sites are up, so a second failure within seconds of its arrival, or during another site's outage, still means `UNAVAILABLE`.
