@@ -246,6 +246,9 @@ final class Replica {
         log.clearCreatedEmpty();
         log.appendEntry(LogEntry.newBuilder().setIndex(1).setMembers(members.encode()).build());
       }
+    } else if (lineage != null && !host.witness().isLogDamaged()) {
+      // The leader at another site can send its log before this site is founded.
+      log.clearCreatedEmpty();
     }
     requestCycle();
   }
