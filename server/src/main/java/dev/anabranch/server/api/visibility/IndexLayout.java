@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The keys of one division of a namespace in the visibility table. They are part of the disk
@@ -119,7 +120,8 @@ record IndexLayout(String namespaceId, String division) {
         .concat(Terms.encodeString(versionId));
   }
 
-  Set<ByteString> listPostingKeys(WorkflowExecutionInfo info) {
+  /** Omits the terms of the attributes that fail {@code attributeFilter}. */
+  Set<ByteString> listPostingKeys(WorkflowExecutionInfo info, Predicate<String> attributeFilter) {
     List<String> attributes =
         new ArrayList<>(info.getSearchAttributes().getIndexedFieldsMap().keySet());
     for (RunField field : RunField.values()) {
@@ -135,7 +137,8 @@ record IndexLayout(String namespaceId, String division) {
     for (String attribute : attributes) {
       if (RunField.hasIndex(attribute)
           && !attribute.isEmpty()
-          && RunField.findByName(attribute) != RunField.START_TIME) {
+          && RunField.findByName(attribute) != RunField.START_TIME
+          && attributeFilter.test(attribute)) {
         ByteString prefix = getPrefix(attribute);
         for (ByteString term : AttributeValues.listTerms(info, attribute)) {
           keys.add(prefix.concat(term).concat(runKey));

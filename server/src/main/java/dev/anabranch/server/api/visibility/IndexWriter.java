@@ -3,8 +3,10 @@ package dev.anabranch.server.api.visibility;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.server.namespace.attribute.AttributeValues;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the difference between the index rows of two versions of a run. */
@@ -19,14 +21,20 @@ final class IndexWriter {
       String namespaceId,
       @Nullable WorkflowExecutionInfo before,
       @Nullable WorkflowExecutionInfo after) {
-    Set<ByteString> oldPostings = listPostings(namespaceId, before);
-    Set<ByteString> newPostings = listPostings(namespaceId, after);
+    ByteString oldRowKey = before == null ? ByteString.EMPTY : getRowKey(namespaceId, before);
+    ByteString newRowKey = after == null ? ByteString.EMPTY : getRowKey(namespaceId, after);
+    // The row key has the division and the run key, which are also part of each posting.
+    Predicate<String> isChanged =
+        before != null && after != null && oldRowKey.equals(newRowKey)
+            ? attribute -> !AttributeValues.haveEqualValue(before, after, attribute)
+            : _ -> true;
+    Set<ByteString> oldPostings = listPostings(namespaceId, before, isChanged);
+    Set<ByteString> newPostings = listPostings(namespaceId, after, isChanged);
     Sets.difference(oldPostings, newPostings).forEach(key -> writer.delete(key.toByteArray()));
     Sets.difference(newPostings, oldPostings)
         .forEach(key -> writer.put(key.toByteArray(), EMPTY_VALUE));
-    ByteString newRowKey = after == null ? ByteString.EMPTY : getRowKey(namespaceId, after);
-    if (before != null && !getRowKey(namespaceId, before).equals(newRowKey)) {
-      writer.delete(getRowKey(namespaceId, before).toByteArray());
+    if (before != null && !oldRowKey.equals(newRowKey)) {
+      writer.delete(oldRowKey.toByteArray());
     }
     if (after != null) {
       writer.put(newRowKey.toByteArray(), after.toByteArray());
@@ -38,7 +46,9 @@ final class IndexWriter {
   }
 
   private static Set<ByteString> listPostings(
-      String namespaceId, @Nullable WorkflowExecutionInfo info) {
-    return info == null ? Set.of() : IndexLayout.forRun(namespaceId, info).listPostingKeys(info);
+      String namespaceId, @Nullable WorkflowExecutionInfo info, Predicate<String> attributeFilter) {
+    return info == null
+        ? Set.of()
+        : IndexLayout.forRun(namespaceId, info).listPostingKeys(info, attributeFilter);
   }
 }

@@ -14,6 +14,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,17 @@ public final class AttributeValues {
       }
     }
     return terms;
+  }
+
+  /** Parses no JSON. If it returns true, {@link #listTerms} is equal for both runs. */
+  public static boolean haveEqualValue(
+      WorkflowExecutionInfo first, WorkflowExecutionInfo second, String attribute) {
+    RunField field = RunField.findByName(attribute);
+    return field != null
+        ? Objects.equals(field.findTerm(first), field.findTerm(second))
+        : Objects.equals(
+            first.getSearchAttributes().getIndexedFieldsMap().get(attribute),
+            second.getSearchAttributes().getIndexedFieldsMap().get(attribute));
   }
 
   /** Returns the values of a search attribute; none if the run does not have it. */

@@ -32,6 +32,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -288,6 +289,32 @@ final class IndexScanTest {
   }
 
   @Test
+  void rowsOfAChangedRunEqualThoseOfANewRun() {
+    Random random = new Random(1);
+    MemoryRows rows = new MemoryRows();
+    WorkflowExecutionInfo before = null;
+    for (int round = 0; round < 2_000; round++) {
+      WorkflowExecutionInfo.Builder after = createRun(random.nextInt(40)).toBuilder();
+      after.setExecution(createRun(1).getExecution());
+      after.setStartTime(Timestamps.fromSeconds(random.nextInt(20) / 19));
+      if (random.nextInt(10) == 0) {
+        after
+            .getSearchAttributesBuilder()
+            .putIndexedFields(
+                SearchAttributeTypes.DIVISION,
+                SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_KEYWORD, "jobs"));
+      }
+      MemoryRows expected = new MemoryRows();
+      IndexWriter.replaceRows(expected, NAMESPACE.getId(), null, after.build());
+
+      IndexWriter.replaceRows(rows, NAMESPACE.getId(), before, after.build());
+
+      assertThat(listKeys(rows)).isEqualTo(listKeys(expected));
+      before = after.build();
+    }
+  }
+
+  @Test
   void changedAndRemovedRunLeavesNoRows() {
     MemoryRows rows = new MemoryRows();
     WorkflowExecutionInfo open = createRun(1);
@@ -382,6 +409,12 @@ final class IndexScanTest {
         .putCustomSearchAttributes("Note", INDEXED_VALUE_TYPE_TEXT)
         .putCustomSearchAttributes("Due", INDEXED_VALUE_TYPE_DATETIME);
     return namespace.build();
+  }
+
+  private static List<ByteString> listKeys(MemoryRows rows) {
+    List<ByteString> keys = new ArrayList<>();
+    rows.scan(new byte[0], new byte[] {-1}, (key, _) -> keys.add(ByteString.copyFrom(key)));
+    return keys;
   }
 
   private static MemoryRows createRows() {
