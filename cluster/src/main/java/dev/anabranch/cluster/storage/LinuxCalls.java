@@ -25,6 +25,8 @@ final class LinuxCalls {
   enum SystemCall {
     OPENAT(257, 56),
     CLOSE(3, 57),
+    SCHED_SETATTR(314, 274),
+    SCHED_GETATTR(315, 275),
     IO_SETUP(206, 0),
     IO_DESTROY(207, 1),
     IO_SUBMIT(209, 2),

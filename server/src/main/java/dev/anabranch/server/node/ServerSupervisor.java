@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
+import dev.anabranch.cluster.storage.ThreadPriorities;
 import dev.anabranch.cluster.wal.CorruptLogException;
 import dev.anabranch.server.config.NodeConfig;
 import java.io.Closeable;
@@ -97,6 +98,7 @@ final class ServerSupervisor {
     if (isFirstStart && server.hasFoundCorruption()) {
       countRepair();
     }
+    ThreadPriorities.lowerBatchThreads();
     runningServer = server;
     startListener.accept(server);
     CompletableFuture.anyOf(server.getReadiness(), corruption).join();
