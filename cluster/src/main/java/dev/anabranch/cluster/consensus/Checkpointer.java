@@ -86,7 +86,7 @@ final class Checkpointer {
     CompletableFuture<Integer> firstSegment =
         CompletableFuture.allOf(progressByLoop.toArray(CompletableFuture[]::new))
             .thenCompose(_ -> host.pageStore().syncPages())
-            .thenCompose(_ -> host.storeFlusher().flushStore())
+            .thenCompose(_ -> host.storeFlusher().flushStorePaced())
             .thenApply(_ -> lastSegment);
     for (int index = 0; index < replicaLoops.size(); index++) {
       firstSegment =

@@ -14,6 +14,7 @@ final class StoreFlusher {
   private final KeyValueStore store;
   private final Executor executor;
   private @Nullable CompletableFuture<Void> nextFlush;
+  private boolean isNextFlushUrgent;
 
   StoreFlusher(NodeRuntime runtime, KeyValueStore store) {
     this.runtime = runtime;
@@ -23,6 +24,12 @@ final class StoreFlusher {
 
   /** Completes when all earlier writes are durable. A failure halts the node instead. */
   synchronized CompletableFuture<Void> flushStore() {
+    isNextFlushUrgent = true;
+    return flushStorePaced();
+  }
+
+  /** Like {@link #flushStore}, for a caller that no request or transfer waits for. */
+  synchronized CompletableFuture<Void> flushStorePaced() {
     if (nextFlush == null) {
       var flush = new CompletableFuture<Void>();
       nextFlush = flush;
@@ -32,11 +39,18 @@ final class StoreFlusher {
   }
 
   private void runFlush(CompletableFuture<Void> flush) {
+    boolean isUrgent;
     synchronized (this) {
+      isUrgent = isNextFlushUrgent;
+      isNextFlushUrgent = false;
       nextFlush = null;
     }
     try {
-      store.flush();
+      if (isUrgent) {
+        store.flush();
+      } else {
+        store.flushPaced();
+      }
     } catch (RuntimeException exception) {
       runtime.halt("cannot flush the store: " + exception.getMessage(), exception);
       return;

@@ -130,6 +130,12 @@ public final class BufferedStore implements KeyValueStore {
     target.flush();
   }
 
+  @Override
+  public void flushPaced() {
+    drainBuffers();
+    target.flushPaced();
+  }
+
   /** Also closes a target that refuses writes, as a corrupt one does. That equals a crash. */
   @Override
   public void close() {

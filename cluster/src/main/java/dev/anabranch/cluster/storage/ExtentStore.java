@@ -70,6 +70,11 @@ public final class ExtentStore implements KeyValueStore {
   }
 
   @Override
+  public void flushPaced() {
+    base.flushPaced();
+  }
+
+  @Override
   public void close() {
     base.close();
   }

@@ -14,6 +14,11 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   /** Blocks until all earlier batches are durable. */
   void flush();
 
+  /** Like {@link #flush}, but can take seconds, in order to leave the processors to requests. */
+  default void flushPaced() {
+    flush();
+  }
+
   /** Returns 0 while compactions keep up, and rises to 1 shortly before writes would stall. */
   default double getWritePressure() {
     return 0;

@@ -116,6 +116,7 @@ public final class RocksStore implements AppendableStore, MeterBinder {
             database.write(writeOptions, writeBatch);
             reclaimer.addWrittenBytes(writeBatch.getDataSize());
             sampleCompactionDebt();
+            tuning.getCompactionPacer().updateLimit(database);
           });
     }
   }
@@ -128,6 +129,16 @@ public final class RocksStore implements AppendableStore, MeterBinder {
 
   @Override
   public void flush() {
+    runOnDatabase(tuning.getCompactionPacer()::suspendLimit);
+    try {
+      flushPaced();
+    } finally {
+      tuning.getCompactionPacer().resumeLimit();
+    }
+  }
+
+  @Override
+  public void flushPaced() {
     runOnDatabase(
         () -> {
           try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
@@ -178,7 +189,7 @@ public final class RocksStore implements AppendableStore, MeterBinder {
       if (!isClosed) {
         List.copyOf(openSnapshots).forEach(RocksSnapshot::close);
         isClosed = true;
-        tuning.getCompactionPacer().removeLimit();
+        tuning.getCompactionPacer().suspendLimit();
         reclaimer.close();
         database.close();
         writeOptions.close();

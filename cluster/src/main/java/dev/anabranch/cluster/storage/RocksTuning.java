@@ -60,6 +60,10 @@ final class RocksTuning implements AutoCloseable {
   private static final int MAX_LEVEL_0_FILE_COUNT = 14;
 
   private static final int COMPACTION_READ_BYTES = 256 * 1024;
+
+  /** A flush or compaction computes this much output between two waits for the rate limiter. */
+  private static final int FILE_BUFFER_BYTES = 128 * 1024;
+
   private static final int BASE_LEVEL_MEMTABLE_COUNT = 8;
   private static final int LEVEL_SIZE_MULTIPLIER = 4;
   private static final int MAX_COMPACTION_COUNT = 4;
@@ -80,7 +84,7 @@ final class RocksTuning implements AutoCloseable {
       TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.5);
 
   private final MergeOperator appendOperator = new StringAppendOperator("");
-  private final CompactionPacer compactionPacer = new CompactionPacer();
+  private final CompactionPacer compactionPacer;
   private final Options options = createOptionsWithInsertHints();
 
   RocksTuning(long memoryBudgetBytes) {
@@ -90,6 +94,7 @@ final class RocksTuning implements AutoCloseable {
         MIN_BUDGET_BYTES,
         memoryBudgetBytes);
     long memtableBytes = Math.min(memoryBudgetBytes / 2 / MAX_MEMTABLE_COUNT, MAX_MEMTABLE_BYTES);
+    compactionPacer = new CompactionPacer(memtableBytes);
     blockCache =
         new LRUCache(
             memoryBudgetBytes - memtableBytes * MAX_MEMTABLE_COUNT,
@@ -194,10 +199,9 @@ final class RocksTuning implements AutoCloseable {
 
   /** Histories are written once, so these favor few rewrites. See journal/compaction.md. */
   private void configureCompaction(long memtableBytes) {
-    // Compaction threads keep the normal priority. On saturated processors, one with a low priority
-    // waits for seconds, also while it holds the mutex that writes and snapshots need.
     options
         .setRateLimiter(compactionPacer.getRateLimiter())
+        .setWritableFileMaxBufferSize(FILE_BUFFER_BYTES)
         .setCompactionReadaheadSize(COMPACTION_READ_BYTES)
         .setNumLevels(LEVEL_COUNT)
         .setCompressionPerLevel(listCompressionTypes())

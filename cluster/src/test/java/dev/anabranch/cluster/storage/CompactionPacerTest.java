@@ -1,12 +1,19 @@
 package dev.anabranch.cluster.storage;
 
 import static dev.anabranch.cluster.storage.CompactionPacer.MAX_BYTES_PER_SECOND;
+import static dev.anabranch.cluster.storage.CompactionPacer.MAX_SHARED_BYTES_PER_SECOND;
 import static dev.anabranch.cluster.storage.CompactionPacer.MIN_BYTES_PER_SECOND;
 import static dev.anabranch.cluster.storage.CompactionPacer.computeBytesPerSecond;
+import static dev.anabranch.cluster.storage.CompactionPacer.computeSharedLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 final class CompactionPacerTest {
   @Test
@@ -14,6 +21,51 @@ final class CompactionPacerTest {
     assertThat(computeBytesPerSecond(0, 0)).isEqualTo(MIN_BYTES_PER_SECOND);
     assertThat(computeBytesPerSecond(9_000_000_000L, 12))
         .isEqualTo(2 * computeBytesPerSecond(4_500_000_000L, 12));
+  }
+
+  @Test
+  void flushFinishesInTwoSecondsAndSpeedsUpAsTheNextMemtableFills() {
+    assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 0, 0.9))
+        .isEqualTo(2 * MIN_BYTES_PER_SECOND);
+    assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 128 << 20, 1.2)).isEqualTo(64 << 20);
+    assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 128 << 20, 1.5)).isEqualTo(256 << 20);
+    assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 1 << 20, 2.25))
+        .isEqualTo(MAX_SHARED_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void limitReturnsOnlyAfterTheLastSuspension(@TempDir Path directory) throws RocksDBException {
+    RocksDB.loadLibrary();
+    try (RocksTuning tuning = new RocksTuning(8 << 20);
+        RocksDB database = RocksDB.open(tuning.getOptions(), directory.toString())) {
+      CompactionPacer pacer = tuning.getCompactionPacer();
+      pacer.suspendLimit();
+      pacer.suspendLimit();
+
+      pacer.resumeLimit();
+      pacer.updateLimit(database);
+      assertThat(pacer.getRateLimiter().getBytesPerSecond()).isEqualTo(MAX_SHARED_BYTES_PER_SECOND);
+
+      pacer.resumeLimit();
+      pacer.updateLimit(database);
+      assertThat(pacer.getRateLimiter().getBytesPerSecond()).isEqualTo(2 * MIN_BYTES_PER_SECOND);
+    }
+  }
+
+  @Test
+  void flushPassesTheRateLimiter(@TempDir Path directory) throws RocksDBException {
+    RocksDB.loadLibrary();
+    byte[] value = new byte[100_000];
+    new Random(1).nextBytes(value);
+    try (RocksTuning tuning = new RocksTuning(8 << 20);
+        RocksDB database = RocksDB.open(tuning.getOptions(), directory.toString());
+        FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+      database.put(new byte[] {1}, value);
+      database.flush(options);
+
+      assertThat(tuning.getCompactionPacer().getRateLimiter().getTotalBytesThrough())
+          .isGreaterThan(value.length);
+    }
   }
 
   @Test
