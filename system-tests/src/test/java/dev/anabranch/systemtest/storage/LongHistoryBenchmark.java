@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.anabranch.testkit.bench.PageCacheEvictor;
 import dev.anabranch.testkit.client.Parallel;
 import dev.anabranch.testkit.client.SiteClient;
 import dev.anabranch.testkit.cluster.ClusterOptions;
@@ -29,14 +31,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Measures a cold step by the length of the history, on one node. Linux. {@code -Dhistory.release}
- * selects another built release, and {@code -Dhistory.basePort} the ports.
+ * Measures a cold step by the length of the history, on one node whose store is not in the page
+ * cache. Linux. {@code -Dhistory.release} selects another built release, and {@code
+ * -Dhistory.basePort} the ports.
  */
 class LongHistoryBenchmark {
-  /** The workflows of each mean length. A partition counts its last 256 evictions as busy. */
   private static final Map<Integer, Integer> WORKFLOW_COUNTS_BY_EVENT_COUNT =
       new TreeMap<>(Map.of(150, 400, 1_000, 120, 1_100, 120, 2_400, 120, 40_000, 12));
 
+  /** Their histories exceed the memory cache, so reading them evicts every other workflow. */
+  private static final int FILLER_COUNT = 48;
+
+  private static final int FILLER_EVENT_COUNT = 900;
   private static final int WARM_UP_ROUND_COUNT = 4;
   private static final int WARM_UP_EVENT_COUNT = 5_000_000;
   private static final int ROUND_COUNT_PER_MODE = 3;
@@ -48,21 +54,29 @@ class LongHistoryBenchmark {
 
   /** The costs of one round, per step. */
   private record Sample(
-      double cpuMicros, double medianMillis, double readKilobytes, double storeLoadCount) {}
+      double cpuMicros,
+      double medianMillis,
+      double readKilobytes,
+      double loadCount,
+      double storeLoadCount) {}
 
   @Test
   void measureColdSteps(@TempDir Path directory) throws IOException {
     try (LocalCluster cluster = createCluster(directory);
+        var _ = new PageCacheEvictor(List.of(cluster.getDataDirectory("east-1").resolve("store")));
         SiteClient client = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE)) {
       ClusterStatus.Node node = cluster.getStatus().sites().getFirst().nodes().getFirst();
       Map<Integer, List<SteppedWorkflow>> populations = new TreeMap<>();
-      for (int eventCount : WORKFLOW_COUNTS_BY_EVENT_COUNT.keySet()) {
-        populations.put(eventCount, createWorkflows(client, eventCount));
+      for (var size : WORKFLOW_COUNTS_BY_EVENT_COUNT.entrySet()) {
+        populations.put(size.getKey(), createWorkflows(client, size.getKey(), size.getValue()));
       }
+      List<SteppedWorkflow> fillers = createWorkflows(client, FILLER_EVENT_COUNT, FILLER_COUNT);
       Map<String, List<Sample>> samplesByCase = new TreeMap<>();
       for (int round = -WARM_UP_ROUND_COUNT; round < 2 * ROUND_COUNT_PER_MODE; round++) {
         boolean isCached = round >= 0 && round % 2 == 0;
         for (var population : populations.entrySet()) {
+          fillers.forEach(filler -> assertThat(filler.readEventIds()).isNotEmpty());
+          Uninterruptibles.sleepUninterruptibly(SETTLING_TIME);
           Sample sample = measureRound(node, population.getValue(), isCached);
           if (round == -2) {
             repeatHistoryReads(population.getValue(), population.getKey());
@@ -74,6 +88,9 @@ class LongHistoryBenchmark {
         }
       }
       samplesByCase.forEach(LongHistoryBenchmark::printSamples);
+      assertThat(Iterables.concat(samplesByCase.values()))
+          .as("rounds whose workflows were not in memory")
+          .allMatch(sample -> sample.loadCount() > 0.9);
       assertThat(getMedianCpuMicros(requireNonNull(samplesByCase.get(formatCase(true, 2_400)))))
           .isLessThanOrEqualTo(
               2 * getMedianCpuMicros(requireNonNull(samplesByCase.get(formatCase(true, 150)))));
@@ -97,15 +114,14 @@ class LongHistoryBenchmark {
   }
 
   /** The histories reach {@code eventCount} in the middle of the measured rounds. */
-  private static List<SteppedWorkflow> createWorkflows(SiteClient client, int eventCount)
-      throws IOException {
+  private static List<SteppedWorkflow> createWorkflows(
+      SiteClient client, int eventCount, int workflowCount) throws IOException {
     int stepCount =
         eventCount / SteppedWorkflow.EVENTS_PER_STEP
             - WARM_UP_ROUND_COUNT
             - ROUND_COUNT_PER_MODE
             - 2;
-    var workflows =
-        new SteppedWorkflow[requireNonNull(WORKFLOW_COUNTS_BY_EVENT_COUNT.get(eventCount))];
+    var workflows = new SteppedWorkflow[workflowCount];
     Parallel.runForRange(
         workflows.length,
         PREPARATION_CONCURRENCY,
@@ -131,8 +147,9 @@ class LongHistoryBenchmark {
       ClusterStatus.Node node, List<SteppedWorkflow> workflows, boolean isCached)
       throws IOException {
     Path process = Path.of("/proc", String.valueOf(node.pid()));
-    double storeLoadCount = -readStoreLoadCount(node);
-    double readBytes = -parseCounter(Files.readString(process.resolve("io")), "rchar");
+    double loadCount = -readCounter(node, "anabranch_partition_loads_total");
+    double hitCount = -readCounter(node, "anabranch_partition_disk_cache_hits_total");
+    double readBytes = -parseCounter(Files.readString(process.resolve("io")), "read_bytes");
     long cpuNanos = -readCpuNanos(process);
     List<Long> stepNanos = Collections.synchronizedList(new ArrayList<>());
     Parallel.runForEach(
@@ -145,13 +162,15 @@ class LongHistoryBenchmark {
         });
     Uninterruptibles.sleepUninterruptibly(SETTLING_TIME);
     cpuNanos += readCpuNanos(process);
-    readBytes += parseCounter(Files.readString(process.resolve("io")), "rchar");
-    storeLoadCount += readStoreLoadCount(node);
+    readBytes += parseCounter(Files.readString(process.resolve("io")), "read_bytes");
+    loadCount += readCounter(node, "anabranch_partition_loads_total");
+    hitCount += readCounter(node, "anabranch_partition_disk_cache_hits_total");
     return new Sample(
         cpuNanos / 1e3 / workflows.size(),
         Quantiles.median().compute(stepNanos) / 1e6,
         readBytes / 1e3 / workflows.size(),
-        storeLoadCount / workflows.size());
+        loadCount / workflows.size(),
+        (loadCount - hitCount) / workflows.size());
   }
 
   /** Omits the JIT compiler and RocksDB's compactions, whose bursts are longer than a round. */
@@ -173,11 +192,9 @@ class LongHistoryBenchmark {
     return cpuNanos;
   }
 
-  private static double readStoreLoadCount(ClusterStatus.Node node) throws IOException {
-    String metrics =
-        Resources.toString(URI.create("http://" + node.httpAddress() + "/metrics").toURL(), UTF_8);
-    return parseCounter(metrics, "anabranch_partition_loads_total")
-        - parseCounter(metrics, "anabranch_partition_disk_cache_hits_total");
+  private static double readCounter(ClusterStatus.Node node, String name) throws IOException {
+    URI metrics = URI.create("http://" + node.httpAddress() + "/metrics");
+    return parseCounter(Resources.toString(metrics.toURL(), UTF_8), name);
   }
 
   private static double parseCounter(String text, String name) {
@@ -197,11 +214,12 @@ class LongHistoryBenchmark {
 
   private static void printSamples(String caseName, List<Sample> samples) {
     System.out.printf(
-        "%s: CPU us %s, median ms %s, KB read %s, loads from the store %s%n",
+        "%s: CPU us %s, median ms %s, KB read %s, loads %s, from the store %s%n",
         caseName,
         samples.stream().map(sample -> Math.round(sample.cpuMicros())).toList(),
         samples.stream().map(sample -> "%.1f".formatted(sample.medianMillis())).toList(),
         samples.stream().map(sample -> Math.round(sample.readKilobytes())).toList(),
+        samples.stream().map(sample -> "%.2f".formatted(sample.loadCount())).toList(),
         samples.stream().map(sample -> "%.2f".formatted(sample.storeLoadCount())).toList());
   }
 }

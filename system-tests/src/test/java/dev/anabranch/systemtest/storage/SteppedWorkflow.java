@@ -1,5 +1,10 @@
 package dev.anabranch.systemtest.storage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.StatusRuntimeException;
+import io.grpc.Status;
+import java.util.function.Supplier;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Futures;
@@ -35,6 +40,8 @@ import java.util.stream.LongStream;
 final class SteppedWorkflow {
   static final int EVENTS_PER_STEP = 10;
   private static final int PAYLOAD_BYTES = 256;
+  private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final SiteClient client;
   private final WorkflowExecution execution;
@@ -59,7 +66,7 @@ final class SteppedWorkflow {
             .setWorkflowTaskTimeout(Durations.fromSeconds(60))
             .setRequestId(UUID.randomUUID().toString());
     String runId =
-        client.getUncompressedService().startWorkflowExecution(request.build()).getRunId();
+        callWithRetries(() -> client.getUncompressedService().startWorkflowExecution(request.build())).getRunId();
     execution = WorkflowExecution.newBuilder().setWorkflowId(workflowId).setRunId(runId).build();
     var _ = completeTask(Futures.getUnchecked(startPoll(normalQueue)), List.of());
   }
@@ -67,7 +74,7 @@ final class SteppedWorkflow {
   /** Signals the workflow, which runs one activity. An uncached worker reads the history first. */
   void runStep(boolean isCached) {
     Future<PollWorkflowTaskQueueResponse> poll = startPoll(stickyQueue);
-    sendSignal(PAYLOAD_BYTES);
+    sendSignal();
     PollWorkflowTaskQueueResponse task = Futures.getUnchecked(poll);
     if (!isCached) {
       assertThat(readEventIds())
@@ -87,17 +94,30 @@ final class SteppedWorkflow {
     var _ = completeTask(Futures.getUnchecked(poll), List.of());
   }
 
-  void sendSignal(int payloadBytes) {
-    client
-        .getUncompressedService()
-        .signalWorkflowExecution(
-            SignalWorkflowExecutionRequest.newBuilder()
-                .setNamespace(client.getNamespace())
-                .setWorkflowExecution(execution)
-                .setSignalName("step")
-                .setInput(createPayloads(payloadBytes))
-                .setRequestId(UUID.randomUUID().toString())
-                .build());
+  /** Repeats a signal that admission control has refused. */
+  private void sendSignal() {
+    var request =
+        SignalWorkflowExecutionRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setWorkflowExecution(execution)
+            .setSignalName("step")
+            .setInput(createPayloads(PAYLOAD_BYTES))
+            .setRequestId(UUID.randomUUID().toString())
+            .build();
+    var _ = callWithRetries(() -> client.getUncompressedService().signalWorkflowExecution(request));
+  }
+
+  private static <R> R callWithRetries(Supplier<R> call) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return call.get();
+      } catch (StatusRuntimeException failure) {
+        if (failure.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED || attempt == MAX_ATTEMPT_COUNT) {
+          throw failure;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
   }
 
   long[] readEventIds() {

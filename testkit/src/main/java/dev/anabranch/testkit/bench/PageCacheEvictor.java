@@ -16,13 +16,13 @@ import org.slf4j.LoggerFactory;
  * Drops the store files of local nodes from the page cache every second, so that a small store is
  * read from the disk like one that is far larger than memory. It needs GNU {@code dd}.
  */
-final class PageCacheEvictor implements AutoCloseable {
+public final class PageCacheEvictor implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PageCacheEvictor.class);
 
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private final Future<?> schedule;
 
-  PageCacheEvictor(List<Path> storeDirectories) {
+  public PageCacheEvictor(List<Path> storeDirectories) {
     List<String> command = new ArrayList<>(List.of("find"));
     storeDirectories.forEach(directory -> command.add(directory.toString()));
     command.addAll(List.of("-ignore_readdir_race", "-name", "*.sst", "-size", "+1M", "-exec"));
