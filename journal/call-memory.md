@@ -22,7 +22,7 @@ budget. A stalled sender loses its share of the node's budget after 2 s.
 ## Responses
 
 The size of a response is unknown until a leader has read it. Reserving the maximum would allow a few dozen concurrent reads, and none of the 100,000 waits.
-A leader therefore answers a read over 128 KiB with its size, and the calling node repeats the read once it has reserved that. Large pages are read twice.
+A leader therefore answers a read over 128 KiB with its size, and the calling node repeats the read once it has reserved that. Large pages are read twice, except [those whose token has an estimate](long-histories.md#every-large-page-was-read-twice).
 The reservation also protects the leader's send queue. A response that this queue refuses is now reported at once, and no longer ends in a timeout.
 
 A task has started when its size is known, so it cannot be repeated in that way. It is sent up to a higher limit, and released beyond it. A task is never

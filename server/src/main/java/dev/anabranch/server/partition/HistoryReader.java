@@ -305,7 +305,7 @@ public final class HistoryReader {
               TransitionId pinnedId = isTaskHistory ? token.getPinnedId() : page.positionId();
               return nextEventId > lastEventId && !followsRun
                   ? createLastPage(page.events(), token.getTransientEventsList())
-                  : createPage(page, token, pinnedId, nextEventId);
+                  : page.createPage(token, pinnedId, nextEventId, lastEventId - nextEventId + 1);
             });
   }
 
@@ -377,7 +377,7 @@ public final class HistoryReader {
             page -> {
               long nextEventId = position.getNextEventId() - page.events().count();
               return nextEventId > 0
-                  ? createPage(page, position, position.getPinnedId(), nextEventId)
+                  ? page.createPage(position, position.getPinnedId(), nextEventId, nextEventId)
                   : createLastPage(page.events(), List.of());
             });
   }
@@ -399,17 +399,6 @@ public final class HistoryReader {
 
   private <T> CompletableFuture<T> readRows(WorkflowKey key, Function<WorkflowRows, T> query) {
     return limiter.runReadOrTimeOut(() -> store.readRows(key, query));
-  }
-
-  private static HistoryPage createPage(
-      ScannedEvents page, HistoryPageToken token, TransitionId pinnedId, long nextEventId) {
-    HistoryPageToken nextToken =
-        token.toBuilder()
-            .setPinnedId(pinnedId)
-            .setPositionId(page.positionId())
-            .setNextEventId(nextEventId)
-            .build();
-    return new HistoryPage(page.events().bytes(), nextToken.toByteString());
   }
 
   private static HistoryPage createLastPage(EncodedEvents events, List<HistoryEvent> suffix) {

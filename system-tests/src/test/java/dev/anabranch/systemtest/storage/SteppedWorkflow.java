@@ -1,16 +1,14 @@
 package dev.anabranch.systemtest.storage;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.StatusRuntimeException;
-import io.grpc.Status;
-import java.util.function.Supplier;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.testkit.client.SiteClient;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
@@ -30,10 +28,12 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** A workflow with its own worker, which makes the calls of the Java SDK. Blocking. */
@@ -66,7 +66,9 @@ final class SteppedWorkflow {
             .setWorkflowTaskTimeout(Durations.fromSeconds(60))
             .setRequestId(UUID.randomUUID().toString());
     String runId =
-        callWithRetries(() -> client.getUncompressedService().startWorkflowExecution(request.build())).getRunId();
+        callWithRetries(
+                () -> client.getUncompressedService().startWorkflowExecution(request.build()))
+            .getRunId();
     execution = WorkflowExecution.newBuilder().setWorkflowId(workflowId).setRunId(runId).build();
     var _ = completeTask(Futures.getUnchecked(startPoll(normalQueue)), List.of());
   }
@@ -112,7 +114,8 @@ final class SteppedWorkflow {
       try {
         return call.get();
       } catch (StatusRuntimeException failure) {
-        if (failure.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED || attempt == MAX_ATTEMPT_COUNT) {
+        if (failure.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED
+            || attempt == MAX_ATTEMPT_COUNT) {
           throw failure;
         }
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);

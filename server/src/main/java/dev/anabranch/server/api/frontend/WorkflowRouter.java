@@ -31,6 +31,7 @@ import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.leader.workflow.WorkflowMethods;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.history.HistoryTokens;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
@@ -248,11 +249,14 @@ public final class WorkflowRouter {
     Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
     boolean claimsPolls =
         canClaimPolls && matcher.canClaimPolls(key) && byteCount <= MAX_CLAIMING_REQUEST_BYTES;
-    Futures.logUnexpectedFailure(
-        LocalRequests.runWithRequest(
-            request,
-            requestBytes,
-            () -> call.sendAttempt(claimsPolls ? expectedQueues : List.of())));
+    int responseBytes = HistoryTokens.estimateResponseBytes(request);
+    if (responseBytes > UNRESERVED_RESPONSE_BYTES) {
+      call.sendWithMemory(responseBytes);
+    } else {
+      List<QueueKey> queues = claimsPolls ? expectedQueues : List.of();
+      Futures.logUnexpectedFailure(
+          LocalRequests.runWithRequest(request, requestBytes, () -> call.sendAttempt(queues)));
+    }
     return call.result.thenApply(WorkflowReply::getResponse);
   }
 
@@ -319,7 +323,7 @@ public final class WorkflowRouter {
             if (failure != null) {
               handleFailure(claims, ApiException.fromFailure(failure));
             } else if (reply.getWithheldResponseBytes() > 0) {
-              repeatWithMemory(reply.getWithheldResponseBytes());
+              sendWithMemory(reply.getWithheldResponseBytes());
             } else if (reply.getRefusalId() != 0) {
               claims.forEach(PollClaim::releasePoll);
               repeatIfClientWaits(reply);
@@ -361,8 +365,8 @@ public final class WorkflowRouter {
           });
     }
 
-    private void repeatWithMemory(int responseBytes) {
-      // The response can grow between the attempts.
+    void sendWithMemory(int responseBytes) {
+      // The response can exceed its estimate, or grow between the attempts.
       int byteCount = responseBytes + responseBytes / 8;
       envelope.setMaxResponseBytes(byteCount);
       Supplier<CompletableFuture<Boolean>> attempt =

@@ -2,6 +2,7 @@ package dev.anabranch.server.partition.history;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -11,6 +12,7 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 /** Creates and validates history page tokens. */
 public final class HistoryTokens {
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_ESTIMATED_BYTES = 2 << 20;
 
   private HistoryTokens() {}
 
@@ -32,6 +34,23 @@ public final class HistoryTokens {
   public static String getRunId(GetWorkflowExecutionHistoryRequest request) {
     return parseToken(request.getNextPageToken(), request.getExecution().getRunId(), false)
         .getRunId();
+  }
+
+  /**
+   * Returns the estimated size of the response if {@code request} continues a history and does not
+   * wait, or else 0.
+   */
+  public static int estimateResponseBytes(Message request) {
+    if (!(request instanceof GetWorkflowExecutionHistoryRequest read) || read.getWaitNewEvent()) {
+      return 0;
+    }
+    try {
+      HistoryPageToken token = HistoryPageToken.parseFrom(read.getNextPageToken());
+      return Math.clamp(token.getEstimatedPageBytes(), 0, MAX_ESTIMATED_BYTES);
+    } catch (InvalidProtocolBufferException _) {
+      // The leader refuses the token.
+      return 0;
+    }
   }
 
   /** Parses a client's token, which is empty for the first page. */
