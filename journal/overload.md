@@ -236,3 +236,28 @@ exhausted its retries, and it stops at its first failure. At 100 steps/s a start
 
 With that, three runs at 1,200 steps/s on one node of three cores had a p99 of 75, 43 and 30 ms from 20 to 30 s after the kill, and 73, 42 and 40 ms before it. The backlog of the outage was gone after about 16 s.
 No change to the server was made for this.
+
+## On slow disks, and after a failover
+
+`check --scenario overload --duration 2m --load 5 --variant NAME`, one run each, with all nine nodes and the generator on three cores of a busy machine. **80% is not shown in any.**
+All three passed their checks, without a repeated step, a failover or an expired lease.
+
+| Variant | Peak steps/s | Mean, lowest 10 s | Latency normal after | Evictions |
+| --- | --- | --- | --- | --- |
+| `plain` | 1,197 | 72%, 51% | 7 s | One, in the first 20 s of the cluster |
+| `slow-disk` | 707 | 88%, 71% | 9 s | None |
+| `after-failover` | 872, at the first site | 46%, 20% | 27 s | None |
+
+These runs cannot judge the admission rules. In the first, the closed loop before the overload fell from 996 to 625 steps/s by itself, and the peak came in the overload's last 20 s.
+After the failover, the rate rose from 176 to about 500 in two minutes, and step p50 stayed below 1.6 s, so no queue grew. The first site had needed 90 s to reach its peak too.
+The probable cause is that six JVMs compiled on the same three cores: those of the new site, and those of the returning one. That was not profiled.
+The workload is warm and `slow-disk` delays only syncs, so neither variant reaches [the queue of history reads](bugs/limits-2-reads-for-timed-out-tasks.md).
+
+Three observations from the run on 3 x 10 machines were read in the code, and not changed:
+
+- A failover for leaderless partitions began 17 s after the first of two power cuts. The second came 2 s later. Its node counts as live for four more heartbeats, and polls every 2 s find the outage up to 2 s late and round its 11 s up to 12.
+- One standby began a full snapshot for another on a capped link. A shipper does that if its peer's position is unknown or omitted, but no path to that was found for a deployment of one namespace.
+- Throughput stayed at a third for a minute after all sites restarted. The run above rises as slowly from a cold start.
+
+`node-faults --fault kill,pause --load 20` was repeated twice to explain a write of 7.8 s, at a load average of about 150. Commits took over a second before any fault, so its writes of 16 and 17 s show nothing.
+The second run did not finish. It killed a node about a second after a paused one had resumed, which was probably still excluded, and then waited for that site without restarting the node.
