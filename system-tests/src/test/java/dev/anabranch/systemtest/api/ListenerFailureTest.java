@@ -24,6 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A defect in the indexing of one workflow's transition must stop only that workflow. */
 class ListenerFailureTest {
@@ -66,6 +67,31 @@ class ListenerFailureTest {
     assertThat(west.getHistory("healthy", "")).isEqualTo(active.getHistory("healthy", ""));
     assertThat(failureCount).isOne();
     assertQuarantine(west);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The node does not rebuild a workflow whose change has failed until it restarts",
+      withExceptions = ApiException.class)
+  void workflowQuarantinedAtAStandbyCanBeTerminatedAfterAFailover()
+      throws ReflectiveOperationException {
+    Scenario scenario = Scenario.start(ONE_PARTITION.withNodesPerSite(1));
+    hasDefect = false;
+    ScenarioClient west = injectDefect(scenario, "west");
+    ScenarioClient active = scenario.getSite("east").getClient();
+    active.startWorkflow(FAULTY_ID, new Step.AwaitSignal("release"));
+    scenario.runFor(Duration.ofSeconds(10));
+    hasDefect = true;
+    active.terminateWorkflow(FAULTY_ID);
+    scenario.runFor(Duration.ofSeconds(10));
+    hasDefect = false;
+    active.startWorkflow(FAULTY_ID, new Step.AwaitSignal("release"));
+    scenario.runFor(Duration.ofSeconds(10));
+    west.failOverGracefully();
+    scenario.runFor(Duration.ofMinutes(5));
+    west.terminateWorkflow(FAULTY_ID);
+
+    assertThat(west.listRuns()).allMatch(run -> run.hasCloseTime());
   }
 
   private static void assertQuarantine(ScenarioClient client) {

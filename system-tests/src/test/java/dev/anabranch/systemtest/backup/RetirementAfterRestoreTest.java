@@ -41,7 +41,6 @@ final class RetirementAfterRestoreTest {
     scenario.runFor(Duration.ofSeconds(10));
     var backup = new SimulatedBackup(directory);
     backup.downloadFiles(east.getClient(), SimulatedBackup.openBackup(east.getClient()));
-    scenario.expectLossOfUnsavedHistory();
     scenario.expectLossOfConfirmedHistory();
     scenario.loseAllSites();
     backup.restoreSite(east, THREE_SITES, true);

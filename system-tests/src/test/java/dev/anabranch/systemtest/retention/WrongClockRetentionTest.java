@@ -9,12 +9,14 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
+import dev.anabranch.simulator.scenario.SimulatedSite;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One wrong wall clock does not make retention delete a run early. */
@@ -74,6 +76,29 @@ class WrongClockRetentionTest {
     assertThat(east.listRuns()).hasSize(runCount);
     scenario.runFor(Duration.ofMinutes(3));
     assertThat(east.listRuns()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void deadNodeOfAnotherSiteDoesNotHideItsClock(int deadIndex) {
+    Scenario scenario = startScenario(3, 3);
+    scenario.getSite("west").getNodes().get(deadIndex).getMachine().cutPower();
+    scenario.runFor(Duration.ofSeconds(10));
+    SimulatedSite east = scenario.getSite("east");
+    List<VirtualClock> clocks =
+        east.getNodes().stream().map(node -> node.getMachine().getClock()).toList();
+    clocks.forEach(clock -> clock.shiftWallClock(CLOCK_ERROR.negated()));
+    east.killNodes();
+    east.startNodes();
+    east.getClient().awaitActive();
+
+    for (int index = 0; index < 8; index++) {
+      closeWorkflow(east.getClient(), "shipment-" + index);
+    }
+    clocks.forEach(VirtualClock::synchronizeWallClock);
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(east.getClient().listRuns()).hasSize(8);
   }
 
   @Test

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * time of the {@link CorrectedClock}, and their latest bounds the time by which data expires.
  * Thread-safe.
  *
- * <p>The nodes of one site often share a time source, so each other site has one witness. Nodes of
- * the local site count only until one of those has answered, or if there is no other site.
+ * <p>The nodes of one site often share a time source, so each other site counts once. Nodes of the
+ * local site count only until one of those has answered, or if there is no other site.
  */
 public final class WitnessedClock {
   private static final PeerMethod<Empty, Int64Value> READ_CLOCK =
@@ -39,6 +39,11 @@ public final class WitnessedClock {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final int LOCAL_WITNESS_COUNT = 2;
+
+  /**
+   * Until the first majority, this many nodes of each other site are asked, as some can be dead.
+   */
+  private static final int INITIAL_CANDIDATE_COUNT = 3;
 
   /** After this time without any answer, the node counts as having no peer. */
   private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMinutes(10);
@@ -50,12 +55,13 @@ public final class WitnessedClock {
   private final long startBootMillis;
   private final long startOffsetMillis;
 
-  /** Selects each site's witnesses. It and the next three fields are confined to {@code loop}. */
+  /** Selects each site's witnesses. It and the next four fields are confined to {@code loop}. */
   private final Map<String, Integer> failureCountsBySite = new HashMap<>();
 
   private long nextPollBootMillis = Long.MIN_VALUE;
   private long polledOffsetMillis;
   private boolean hasRemoteAnswer;
+  private boolean hasMajority;
 
   private volatile @Nullable Long maxOffsetMillis;
 
@@ -89,16 +95,14 @@ public final class WitnessedClock {
 
   /** Only a new poll tells a wrong step of the local clock from a suspension or a common step. */
   private void pollIfDue() {
-    if (clock.getBootTimeMillis() < nextPollBootMillis
-        && Math.abs(getLocalOffsetMillis() - polledOffsetMillis)
-            <= CorrectedClock.TOLERANCE_MILLIS) {
+    if (clock.getBootTimeMillis() < nextPollBootMillis && isNearLocalClock(polledOffsetMillis)) {
       loop.schedule(CHECK_INTERVAL, this::pollIfDue);
       return;
     }
     polledOffsetMillis = getLocalOffsetMillis();
-    List<NodeId> witnesses = selectWitnesses();
+    List<List<NodeId>> witnesses = selectWitnesses();
     Futures.handleSuccess(
-        Futures.collectAll(witnesses.stream().map(this::readWitness).toList()),
+        Futures.collectAll(witnesses.stream().map(this::readFirstAnswer).toList()),
         answers ->
             loop.execute(
                 () -> {
@@ -107,16 +111,17 @@ public final class WitnessedClock {
                 }));
   }
 
-  private List<NodeId> selectWitnesses() {
+  /** Returns the candidates for each witness. */
+  private List<List<NodeId>> selectWitnesses() {
     String localSite = topology.getLocalNode().site();
-    List<NodeId> witnesses = new ArrayList<>();
+    List<List<NodeId>> witnesses = new ArrayList<>();
     for (String site : topology.getSites()) {
-      if (!site.equals(localSite)) {
-        witnesses.addAll(selectPeers(site, 1));
+      if (!site.equals(localSite) && !topology.getNodes(site).isEmpty()) {
+        witnesses.add(selectPeers(site, hasMajority ? 1 : INITIAL_CANDIDATE_COUNT));
       }
     }
     if (witnesses.isEmpty() || !hasRemoteAnswer) {
-      witnesses.addAll(selectPeers(localSite, LOCAL_WITNESS_COUNT));
+      selectPeers(localSite, LOCAL_WITNESS_COUNT).forEach(peer -> witnesses.add(List.of(peer)));
     }
     return witnesses;
   }
@@ -130,7 +135,7 @@ public final class WitnessedClock {
     return peers.subList(0, Math.min(maxCount, peers.size()));
   }
 
-  private void finishPoll(List<NodeId> witnesses, List<Reading> answers) {
+  private void finishPoll(List<List<NodeId>> witnesses, List<Reading> answers) {
     List<Long> remoteOffsets = listOffsets(answers, /* isRemote= */ true);
     List<Long> localOffsets = listOffsets(answers, /* isRemote= */ false);
     List<Long> offsets = remoteOffsets.isEmpty() ? localOffsets : remoteOffsets;
@@ -150,12 +155,19 @@ public final class WitnessedClock {
     if (maxOffsetMillis == null && (witnesses.isEmpty() || hasWaited)) {
       maxOffsetMillis = startOffsetMillis;
     }
-    boolean isOnlySite = witnesses.stream().noneMatch(this::isRemote);
+    long remoteSiteCount = witnesses.stream().map(List::getFirst).filter(this::isRemote).count();
+    boolean isOnlySite = remoteSiteCount == 0;
     hasRemoteAnswer |= !remoteOffsets.isEmpty();
-    if (hasRemoteAnswer || (isOnlySite && answers.size() == witnesses.size())) {
+    hasMajority |=
+        isOnlySite
+            ? answers.size() == witnesses.size()
+            : remoteOffsets.size() == remoteSiteCount
+                || (!remoteOffsets.isEmpty()
+                    && remoteOffsets.stream().allMatch(this::isNearLocalClock));
+    if (hasMajority) {
       clock.finishComparison();
     }
-    boolean isUrgent = !clock.isCompared() || (!hasRemoteAnswer && !isOnlySite && !hasWaited);
+    boolean isUrgent = !clock.isCompared() || (!hasMajority && !isOnlySite && !hasWaited);
     nextPollBootMillis = isUrgent ? nowMillis : nowMillis + POLL_INTERVAL.toMillis();
   }
 
@@ -177,6 +189,19 @@ public final class WitnessedClock {
         .filter(answer -> answer.isRemote() == isRemote)
         .map(Reading::offsetMillis)
         .toList();
+  }
+
+  private CompletableFuture<Optional<Reading>> readFirstAnswer(List<NodeId> candidates) {
+    CompletableFuture<Optional<Reading>> firstAnswer = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> calls =
+        candidates.stream()
+            .map(this::readWitness)
+            .map(
+                call ->
+                    call.thenApply(answer -> answer.isPresent() && firstAnswer.complete(answer)))
+            .toList();
+    Futures.runOnSuccess(Futures.collectAll(calls), () -> firstAnswer.complete(Optional.empty()));
+    return firstAnswer;
   }
 
   private CompletableFuture<Optional<Reading>> readWitness(NodeId witness) {
@@ -202,6 +227,10 @@ public final class WitnessedClock {
 
   private boolean isRemote(NodeId node) {
     return !node.site().equals(topology.getLocalNode().site());
+  }
+
+  private boolean isNearLocalClock(long offsetMillis) {
+    return Math.abs(getLocalOffsetMillis() - offsetMillis) <= CorrectedClock.TOLERANCE_MILLIS;
   }
 
   private long getLocalOffsetMillis() {
