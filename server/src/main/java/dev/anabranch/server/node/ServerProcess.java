@@ -269,6 +269,7 @@ public final class ServerProcess implements Closeable {
         new StandbyWarmUp.NodeLoad(
             registry.counter(PartitionMetrics.DECIDED_TRANSITIONS)::count,
             registry.counter(PartitionMetrics.REPLICATED_TRANSITIONS)::count,
+            registry.counter(PartitionMetrics.CATCH_UP_TRANSITIONS)::count,
             runtime::getUtilization);
     return new StandbyWarmUp(config.dataDirectory(), load, StandbyWarmUp.STEP_COUNT);
   }

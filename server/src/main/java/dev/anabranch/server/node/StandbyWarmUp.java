@@ -52,7 +52,10 @@ final class StandbyWarmUp implements Closeable {
 
   /** What the real node has done: its total counts of transitions, and its current utilization. */
   record NodeLoad(
-      DoubleSupplier decidedCount, DoubleSupplier replicatedCount, DoubleSupplier utilization) {}
+      DoubleSupplier decidedCount,
+      DoubleSupplier replicatedCount,
+      DoubleSupplier catchUpCount,
+      DoubleSupplier utilization) {}
 
   /** Deletes the files of a warm-up that a crash has interrupted. */
   StandbyWarmUp(Path dataDirectory, NodeLoad nodeLoad, int stepCount) throws IOException {
@@ -108,15 +111,17 @@ final class StandbyWarmUp implements Closeable {
     }
   }
 
-  /** Returns false after a stop request. */
+  /** Returns false after a stop request. A node that is catching up needs its processors. */
   private boolean waitForReplicationLoad() {
     while (true) {
       double previousCount = nodeLoad.replicatedCount().getAsDouble();
+      double catchUpCount = nodeLoad.catchUpCount().getAsDouble();
       if (Uninterruptibles.awaitUninterruptibly(stopRequest, SAMPLE_INTERVAL)) {
         return false;
       }
       double replicatedCount = nodeLoad.replicatedCount().getAsDouble() - previousCount;
-      if (canContinue() && replicatedCount >= MIN_TRANSITIONS_PER_INTERVAL) {
+      boolean isCatchingUp = nodeLoad.catchUpCount().getAsDouble() > catchUpCount;
+      if (canContinue() && !isCatchingUp && replicatedCount >= MIN_TRANSITIONS_PER_INTERVAL) {
         return true;
       }
     }

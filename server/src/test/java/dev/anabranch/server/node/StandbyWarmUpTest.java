@@ -20,6 +20,7 @@ class StandbyWarmUpTest {
   private final AtomicInteger decidedCount = new AtomicInteger();
   private final AtomicInteger sampleCount = new AtomicInteger();
   private volatile int replicatedCountPerSample = BUSY_COUNT;
+  private volatile boolean isCatchingUp;
   @TempDir private Path directory;
 
   @Test
@@ -56,6 +57,19 @@ class StandbyWarmUpTest {
   }
 
   @Test
+  void waitsUntilTheNodeHasCaughtUp() throws Exception {
+    isCatchingUp = true;
+    try (StandbyWarmUp warmUp = startWarmUp(50)) {
+      waitUntil(() -> sampleCount.get() > 4 || !warmUp.isRunning());
+      assertThat(warmUp.getRemainingStepCount()).isEqualTo(50);
+
+      isCatchingUp = false;
+
+      waitUntil(() -> warmUp.getRemainingStepCount() == 0);
+    }
+  }
+
+  @Test
   void idleStandbyOnlyDeletesTheFilesOfAnInterruptedWarmUp() throws Exception {
     Files.createDirectories(directory.resolve(WarmUpDeployment.NAME).resolve("node-1"));
     replicatedCountPerSample = BUSY_COUNT - 1;
@@ -83,6 +97,7 @@ class StandbyWarmUpTest {
         new StandbyWarmUp.NodeLoad(
             decidedCount::get,
             () -> (double) sampleCount.incrementAndGet() * replicatedCountPerSample,
+            () -> isCatchingUp ? sampleCount.get() : 0,
             () -> 0);
     StandbyWarmUp warmUp = new StandbyWarmUp(directory, load, stepCount);
     warmUp.start();

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public record PartitionMetrics(
     Counter decidedTransitions,
     Counter replicatedTransitions,
+    Counter catchUpTransitions,
     Counter workflowLoads,
     Counter packedBytes,
     Counter diskCacheHits,
@@ -31,11 +32,13 @@ public record PartitionMetrics(
     AtomicLong stalledSteps) {
   public static final String DECIDED_TRANSITIONS = "anabranch.partition.transitions.decided";
   public static final String REPLICATED_TRANSITIONS = "anabranch.partition.transitions.replicated";
+  public static final String CATCH_UP_TRANSITIONS = "anabranch.partition.transitions.catch.up";
 
   PartitionMetrics(MeterRegistry registry) {
     this(
         registry.counter(DECIDED_TRANSITIONS),
         registry.counter(REPLICATED_TRANSITIONS),
+        registry.counter(CATCH_UP_TRANSITIONS),
         registry.counter("anabranch.partition.loads"),
         registry.counter("anabranch.partition.packed.bytes"),
         registry.counter("anabranch.partition.disk.cache.hits"),

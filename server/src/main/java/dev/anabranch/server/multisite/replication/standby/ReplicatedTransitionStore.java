@@ -111,6 +111,7 @@ public final class ReplicatedTransitionStore implements TransitionSink {
     if (result instanceof StoreResult.Stored) {
       metrics.replicatedTransitions().increment();
       if (isCatchingUp) {
+        metrics.catchUpTransitions().increment();
         unpacedCost += BackgroundPacer.getCost(1, serialized.bytes().length);
       }
     }
