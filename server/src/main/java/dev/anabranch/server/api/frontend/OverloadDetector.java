@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -29,9 +30,6 @@ final class OverloadDetector {
 
   static final long FULL_REFUSAL_WAIT_MILLIS = 200;
 
-  /** From this delay on, background work yields, so that it causes no refusal. */
-  static final long MIN_REPORTED_DELAY_MILLIS = MIN_REFUSAL_WAIT_MILLIS / 2;
-
   /** So few starts cause no overload, and a delay then has another cause, such as a restart. */
   static final int MIN_STARTS_PER_SECOND = 5;
 
@@ -44,7 +42,7 @@ final class OverloadDetector {
   private final ToDoubleFunction<QueueKey> queueWaitMillis;
   private final ToDoubleFunction<String> signaledWaitMillis;
   private final DoubleSupplier writePressure;
-  private final Runnable delayListener;
+  private final DoubleConsumer delayListener;
   private final ResultDelay resultDelay;
   private final NamespaceShares shares;
   private final RefusedStarts refusedStarts = new RefusedStarts();
@@ -53,7 +51,7 @@ final class OverloadDetector {
   /**
    * The two functions return the mean time that tasks wait for saturated nodes. {@code
    * writePressure} returns the share of new work that the store needs refused. {@code
-   * delayListener} runs while new calls are close to being refused, or are refused.
+   * delayListener} gets the delay in milliseconds that each new call meets, if there is one.
    */
   OverloadDetector(
       NodeClock clock,
@@ -61,7 +59,7 @@ final class OverloadDetector {
       ToDoubleFunction<QueueKey> queueWaitMillis,
       ToDoubleFunction<String> signaledWaitMillis,
       DoubleSupplier writePressure,
-      Runnable delayListener) {
+      DoubleConsumer delayListener) {
     this.clock = clock;
     this.random = random;
     this.queueWaitMillis = queueWaitMillis;
@@ -128,8 +126,10 @@ final class OverloadDetector {
   }
 
   private void reportDelay(double delayMillis) {
-    if (delayMillis >= MIN_REPORTED_DELAY_MILLIS || writePressure.getAsDouble() > 0) {
-      delayListener.run();
+    double reportedMillis =
+        writePressure.getAsDouble() > 0 ? FULL_REFUSAL_WAIT_MILLIS : delayMillis;
+    if (reportedMillis > 0) {
+      delayListener.accept(reportedMillis);
     }
   }
 

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
@@ -102,7 +103,7 @@ public final class WorkflowRouter {
       NamespaceAuthority authority,
       Matcher matcher,
       DoubleSupplier writePressure,
-      Runnable delayListener) {
+      DoubleConsumer delayListener) {
     this.runtime = runtime;
     this.topology = topology;
     this.groupRouter = groupRouter;

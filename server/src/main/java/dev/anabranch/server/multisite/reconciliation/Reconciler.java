@@ -4,8 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.multisite.replication.PeerBranches;
 import dev.anabranch.server.partition.FoldFailure;
@@ -71,6 +74,7 @@ final class Reconciler {
             dirtyWorkflows.enqueueWorkflow(update.getKey());
           }
         });
+    store.addDecisionHook(update -> recordTaskWait(update.getDecision()));
     store.getWriteLease().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
     dirtyWorkflows.scanDirtyFlags();
   }
@@ -130,6 +134,19 @@ final class Reconciler {
   /** Returns how many times this session has written a dirty flag. */
   long getFlagWriteCount() {
     return flagWriteCount;
+  }
+
+  /** Each re-injection adds a workflow task, behind which live ones wait for the same workers. */
+  private void recordTaskWait(Decision decision) {
+    RunState before = decision.getParentState().getRun();
+    if (before.getLastSalvageVersion() == decision.getFailoverVersion()
+        && before.hasWorkflowTask()
+        && !Runs.hasStartedTask(before)
+        && Runs.hasStartedTask(decision.getRun())) {
+      long waitMillis =
+          decision.getTimeMillis() - before.getWorkflowTask().getScheduledTimeMillis();
+      store.getContext().getPacingBudget().recordLiveDelay((double) waitMillis);
+    }
   }
 
   private void expediteRebuild(WorkflowEntry entry) {

@@ -16,8 +16,8 @@ import java.util.concurrent.atomic.LongAdder;
  * node cannot use it up and starve the others. The rate also falls while the p99 is over twice its
  * steady value.
  *
- * <p>While admission is close to refusing live calls, the rate falls far below its usual minimum.
- * That ends after 30 s, because the delay then has another cause.
+ * <p>The rate also falls while tasks queue, whether admission or a re-injection observes it, and
+ * then far below its usual minimum. That ends after 30 s, because the delay then has another cause.
  *
  * <p>The rate has a minimum, and the baseline also follows the latency under background work,
  * slowly. So a backlog ends on an overloaded node too. See journal/paced-rebuilds.md.
@@ -48,6 +48,12 @@ public final class PacingBudget {
   private static final double TAIL_WEIGHT_AT_LOW_RATE = 0.1;
   private static final double HIGH_TAIL_FACTOR = 0.95;
   private static final int MIN_RATE_PER_LOOP = 400;
+
+  /** Well below the 100 ms from which admission refuses starts. */
+  private static final double TARGET_DELAY_MILLIS = 30;
+
+  private static final double DELAY_GAIN = 0.12;
+  private static final double MAX_DELAY_SAMPLE_MILLIS = 250;
   private static final double YIELDING_RATE_SHARE = 0.1;
   private static final int MAX_YIELDING_WINDOWS = 300;
   private static final int INITIAL_RATE_PER_LOOP = 1_500;
@@ -58,9 +64,10 @@ public final class PacingBudget {
   private final long firstTickNanos;
   private final DoubleAdder logLatencySum = new DoubleAdder();
   private final LongAdder latencyCount = new LongAdder();
+  private final DoubleAdder delayMillisSum = new DoubleAdder();
+  private final LongAdder delayCount = new LongAdder();
   private final TailLatency tail = new TailLatency();
   private volatile long windowEndNanos;
-  private volatile boolean hasLiveDelay;
   private int yieldingWindowCount;
   private double rate;
   private double baselineNanos;
@@ -90,9 +97,10 @@ public final class PacingBudget {
     }
   }
 
-  /** Records that live calls wait almost long enough to be refused. */
-  public void recordLiveDelay() {
-    hasLiveDelay = true;
+  /** Records how long a task or a call has waited in a queue that background work can fill. */
+  public void recordLiveDelay(double delayMillis) {
+    delayMillisSum.add(Math.clamp(delayMillis, 0, MAX_DELAY_SAMPLE_MILLIS));
+    delayCount.increment();
   }
 
   /** Charges {@code cost} units. Returns the nanoseconds to wait before doing the work. */
@@ -128,12 +136,16 @@ public final class PacingBudget {
     boolean isIdle = windowCost < minRate * (WINDOW_NANOS / 1e9) && nextPermitNanos - nowNanos <= 0;
     // A short gap in a backlog has the latency of that backlog.
     idleWindowCount = isIdle ? Math.min(idleWindowCount + 1, MIN_IDLE_WINDOWS) : 0;
-    boolean isDelayed = hasLiveDelay && idleWindowCount < MIN_IDLE_WINDOWS;
-    hasLiveDelay = false;
+    double delayMillis = delayMillisSum.sumThenReset() / Math.max(1, delayCount.sumThenReset());
+    boolean isDelayed = delayMillis > TARGET_DELAY_MILLIS && idleWindowCount < MIN_IDLE_WINDOWS;
     yieldingWindowCount =
         Math.clamp(yieldingWindowCount + (isDelayed ? 1 : -1), 0, MAX_YIELDING_WINDOWS);
     if (isDelayed && yieldingWindowCount < MAX_YIELDING_WINDOWS) {
-      rate = Math.max(rate * MAX_DECREASE_FACTOR, minRate * YIELDING_RATE_SHARE);
+      double factor =
+          Math.min(
+              Math.pow(TARGET_DELAY_MILLIS / delayMillis, DELAY_GAIN),
+              computeRateFactor(latencyNanos));
+      rate = Math.max(rate * factor, minRate * YIELDING_RATE_SHARE);
       tail.closeWindow(count, baselineNanos, /* weight= */ 0);
     } else if (idleWindowCount == MIN_IDLE_WINDOWS) {
       updateBaseline(latencyNanos, BASELINE_WEIGHT);

@@ -39,7 +39,7 @@ class AdmissionControllerTest {
               _ -> backlogWaitMillis,
               _ -> backlogWaitMillis,
               () -> writePressure,
-              () -> delayReportCount++));
+              _ -> delayReportCount++));
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.runtime.NodeClock;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 class PacingBudgetTest {
@@ -186,9 +187,31 @@ class PacingBudgetTest {
     assertThat(budget.getRate()).isLessThan(initialRate / 30);
   }
 
+  @Test
+  void rateSettlesWhereTheTasksThatItCausesDoNotQueue() {
+    double workerRate = 4 * budget.getRate();
+    runWindows(10, STEADY_LATENCY, false);
+    double queuedCost = 0;
+    DoubleSummaryStatistics waitMillis = new DoubleSummaryStatistics();
+    DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
+
+    for (int window = 0; window < 400; window++) {
+      queuedCost = Math.max(0, queuedCost + (budget.getRate() - workerRate) / 10);
+      budget.recordLiveDelay(1000 * queuedCost / workerRate);
+      runWindows(1, STEADY_LATENCY, true);
+      if (window >= 100) {
+        waitMillis.accept(1000 * queuedCost / workerRate);
+        rates.accept(budget.getRate());
+      }
+    }
+
+    assertThat(waitMillis.getMax()).isLessThan(100);
+    assertThat(rates.getAverage()).isGreaterThan(0.7 * workerRate);
+  }
+
   private void runDelayedWindows(int windowCount, boolean hasBacklog) {
     for (int window = 0; window < windowCount; window++) {
-      budget.recordLiveDelay();
+      budget.recordLiveDelay(200);
       runWindows(1, STEADY_LATENCY, hasBacklog);
     }
   }
