@@ -53,12 +53,6 @@ public final class PacingBudget {
   private static final double TARGET_DELAY_MILLIS = 30;
 
   private static final double DELAY_GAIN = 0.12;
-
-  /** A queue shows an excess rate only late, so the rate returns slowly to where one has formed. */
-  private static final double CAUTIOUS_INCREASE_FACTOR = 1.015;
-
-  private static final double CAUTIOUS_RATE_SHARE = 0.3;
-  private static final int CAUTIOUS_WINDOWS = 100;
   private static final double MAX_DELAY_SAMPLE_MILLIS = 250;
   private static final double YIELDING_RATE_SHARE = 0.1;
   private static final int MAX_YIELDING_WINDOWS = 300;
@@ -75,8 +69,6 @@ public final class PacingBudget {
   private final TailLatency tail = new TailLatency();
   private volatile long windowEndNanos;
   private int yieldingWindowCount;
-  private int windowsWithoutDelay = CAUTIOUS_WINDOWS;
-  private double cautiousRate;
   private double rate;
   private double baselineNanos;
   private long nextPermitNanos;
@@ -148,12 +140,7 @@ public final class PacingBudget {
     boolean isDelayed = delayMillis > TARGET_DELAY_MILLIS && idleWindowCount < MIN_IDLE_WINDOWS;
     yieldingWindowCount =
         Math.clamp(yieldingWindowCount + (isDelayed ? 1 : -1), 0, MAX_YIELDING_WINDOWS);
-    windowsWithoutDelay = Math.min(windowsWithoutDelay + 1, CAUTIOUS_WINDOWS);
     if (isDelayed && yieldingWindowCount < MAX_YIELDING_WINDOWS) {
-      if (windowsWithoutDelay > MIN_IDLE_WINDOWS) {
-        cautiousRate = Math.max(minRate, rate * CAUTIOUS_RATE_SHARE);
-      }
-      windowsWithoutDelay = 0;
       double factor =
           Math.min(
               Math.pow(TARGET_DELAY_MILLIS / delayMillis, DELAY_GAIN),
@@ -180,9 +167,7 @@ public final class PacingBudget {
   private double computeRateFactor(double latencyNanos) {
     // A rate that is not used is not tested, and must not grow.
     boolean isUsed = delayedInWindow && 2 * windowCost >= rate * (WINDOW_NANOS / 1e9);
-    boolean isCautious = windowsWithoutDelay < CAUTIOUS_WINDOWS && rate >= cautiousRate;
-    double increaseFactor = isCautious ? CAUTIOUS_INCREASE_FACTOR : MAX_INCREASE_FACTOR;
-    double maxFactor = tail.isHigh() ? HIGH_TAIL_FACTOR : isUsed ? increaseFactor : 1;
+    double maxFactor = tail.isHigh() ? HIGH_TAIL_FACTOR : isUsed ? MAX_INCREASE_FACTOR : 1;
     if (latencyNanos == 0 || baselineNanos == 0) {
       // Live updates that stop committing are not evidence of spare capacity.
       return windowsWithoutCommit < MAX_STALL_WINDOWS ? 1 : maxFactor;
