@@ -72,7 +72,7 @@ Deferring one follower was expected to save a third of the syncs and half of the
 nodes, forwarded calls fill those frames and other partitions cause those syncs anyway. It saved 1 to 9%
 here, 15% at 200 steps/s, and nothing measurable on eight nodes that shared a saturated machine. A commit
 then waits for a chosen follower instead of the faster one, and acknowledged data stays on two disks for
-longer. It may pay on 30 machines, where it was not tried.
+longer. On 30 machines it [saved 3%](packets-per-step.md#rejected).
 
 A gRPC server of our own was not built. grpc-java and Netty's HTTP/2 codec are 13% of the profile. By that
 profile a thin layer on the codec would save 5%, and one with its own flow control 10%.

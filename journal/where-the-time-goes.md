@@ -9,6 +9,8 @@ typical step and for the slowest 1%, in a failover and in the reconciliation of 
 One 32-core machine cannot answer that. It saturates at 3 x 10 nodes and 1,000 steps/s, and has neither a network nor unequal machines. The node count
 is part of the question, so the smallest cluster has 90 servers. A rehearsal on 3 x 3 equal machines gives the comparison.
 
+A later run on one site, after the changes that this table led to, is in [packets-per-step.md](packets-per-step.md#where-the-time-goes).
+
 ## The run
 
 One run of b5f9b991, with the generator's next commit, for 56 minutes. It took 371 core-hours, and the rehearsal 11. `tools/scale/README.md` has the procedure.
