@@ -82,6 +82,8 @@ In ten minutes of overload on nodes of 3 cores, samples of the compaction thread
 control loop's buffer have unit tests only. A node judges by its own debt: replicas store the same rows, and one slow follower must not stop
 a site. The size of the write buffer is not a signal, because it grows only once the stall has begun.
 
+Release 0.5.0 paces flushes too, and runs these threads at nice 5 ([stalls.md](stalls.md)).
+
 ## Deleted data on an idle node
 
 RocksDB compacts only in response to writes, so a node kept the space of deleted workflows until new ones arrived.
