@@ -91,4 +91,4 @@ These are extrapolated, for a million led workflows of 200 KB with their closed 
 | Backup and replica transfer | Unchanged: they copy rows | The same, with scattered reads |
 | After a change of leader | Each workflow's first step reads every level | No change |
 
-A history above 1,024 events or 512 KiB is not cached.
+A history above 1,024 events was at first not cached; see [long-histories.md](long-histories.md).

@@ -97,7 +97,7 @@ The two runs differ in machine and build.
 `check --scenario node-faults` passed on seeds 21 and 22 with every workflow packed at 600 bytes. Each node had about 11 MB of pages.
 
 **Unexplained: a burst of large histories is slow.** On three nodes with 18 cores, writing 6.5 GB as workflows of 50 signals of 20 KB had not finished after 300 s, which is under 22 MB/s. 1.5 GB as workflows of 5 such signals, which are not packed, took 17 s.
-On three shared cores both shapes finished without an error, at 14 and 21 MB/s. No run had the large shape without packing. The suspect is that each frame of a backlog makes every replica rewrite the rest of the extent.
+On three shared cores both shapes finished without an error, at 14 and 21 MB/s. No run had the large shape without packing. The suspect is that each frame of a backlog makes every replica rewrite the rest of the extent. [A later measurement](long-histories.md#a-burst-of-large-histories) confirmed that.
 
 ## Wrong guesses
 
