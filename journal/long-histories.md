@@ -45,7 +45,7 @@ The new build also has other work on the cost of a step, so compare each length 
 
 - **A cached step of 2,400 events costs 0.8 to 1.0 times one of 150. The old build met that target too**, at 0.9 to 1.1. Its heads fitted RocksDB's block cache here, which those of a large store do not.
   The new build instead reads the last page at each wake-up, which is 70 KB on average.
-- A replay adds 0.4 to 0.8 µs per event at 2,400 and 40,000 events, where it added 2.2 to 2.9.
+- A replay adds 0.4 to 1.0 µs per event at 2,400 and 40,000 events, where it added 2.2 to 3.0.
 - The cache by itself, in one run of an earlier form of the benchmark, took 2,400 events from 5,068 to 2,629 µs, and 40,000 from 72,375 to 22,466. The estimate then halved the bytes read. Its gain in CPU is within the noise.
 - **Not measured:** a store far above the memory, several nodes, and the first replays after a change of leader, which read the store as before. Pages compete with workflows for `disk-cache-size`, in the order of their arrival.
 - A last page above 512 KiB still keeps its workflow out of the cache.
