@@ -90,7 +90,7 @@ The compiler is now the largest difference between the slowest steps and the oth
 
 | Option | Result |
 | --- | --- |
-| **`G1NewSizePercent=50`** in place of 25 | 45 pauses in 52 s instead of 93, each still 10 ms. The p99 did not change beyond the noise: 64 against 62 ms |
+| `G1NewSizePercent=50` in place of 25 | 45 pauses in 52 s instead of 93, each still 10 ms. The p99 did not change beyond the noise: 64 against 62 ms. Its effect on a nearly full heap is unknown, so b82facf2 was reverted in 535b1206 |
 | ZGC | A p99 of 87 to 129 ms at 4,200 steps/s, in one run. Its concurrent work is one more batch thread |
 | The parallel collector | 821 µs per step in the closed loop against 833 to 928, and the lowest p99 above. Still rejected, because a full collection of a large heap outlasts an election timeout |
 | `PerMethodTrapLimit=1`, `PerBytecodeTrapLimit=1`, also with `TypeProfileLevel=0` | Nearly as many methods were discarded: 365 to 384 in four runs, against 415 and 438 |
@@ -104,3 +104,5 @@ A node with the default initial heap has a smaller young generation than `bench 
 | Two data loops on two cores | A p50 of 21 ms against 14, and 4,717 steps/s in the closed loop against about 6,200 |
 | The data loop pinned to one core, and all other threads to the other | The second core saturates. One disturbed run |
 | Data in memory | One run, which the host disturbed. Its p99 was still 111 ms |
+
+The cost per step at low load with a real SDK was not worked on. [The final comparison](final-figures-0.5.0.md) has the result, and refusals at saturation that the priorities or the paced flushes may cause.
