@@ -106,17 +106,3 @@ A node with the default initial heap has a smaller young generation than `bench 
 | Data in memory | One run, which the host disturbed. Its p99 was still 111 ms |
 
 The cost per step at low load with a real SDK was not worked on. [The final comparison](final-figures-0.5.0.md) has the result, and refusals at saturation that the priorities or the paced flushes may cause.
-
-## The result
-
-9452f0e6 against 0f843d5b, in three alternating runs with one generator, 6 cores and 25,000 workflows. 9452f0e6 still had the larger young generation.
-
-| | 9452f0e6 | 0f843d5b |
-| --- | --- | --- |
-| The main number, steps/s per core | 652; 722; 686 | 652; 560; 428 |
-| Closed loop, steps/s | 5,629 to 5,851 | 5,610 to 6,412 |
-| Its refused calls per second | 147 to 508 | None |
-
-**The target of 830 is missed, and saturation did not improve.** What stands in the way is the data loop: it runs or waits for a core for 93% of the time at 70% of the saturation rate, so any further work on a node's two cores queues its steps.
-
-**The refusals are a regression.** The suspects are 58739aed and 531b4016: slower compactions can let level 0 grow until the write pressure refuses calls. That is not confirmed. The changes were tuned on 8,000 and 12,000 workflows.

@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
@@ -321,7 +323,26 @@ final class Http2ServerConnectionTest {
 
   private List<Frame> advanceTime(int seconds) {
     channel.advanceTimeBy(seconds, SECONDS);
+    runDueTimers();
     return readFrames();
+  }
+
+  /**
+   * Outside a channel operation, an embedded channel runs its due timers after each write, so one
+   * timer's frame could split another's. A real event loop never does.
+   */
+  private void runDueTimers() {
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                context.pipeline().remove(this);
+                channel.runPendingTasks();
+              }
+            });
+    channel.flush();
   }
 
   private List<Frame> readFrames() {
