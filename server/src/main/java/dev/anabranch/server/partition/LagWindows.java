@@ -36,10 +36,15 @@ public interface LagWindows {
   List<Watermark> getActivation(String namespaceId, long version);
 
   /**
-   * Returns whether one of {@code segments} reaches into such a window whose entries are still
-   * arriving.
+   * Returns whether {@code segment} reaches into such a window whose entries are still arriving.
    */
-  boolean hasPartialTail(String namespaceId, List<HistorySegment> segments);
+  boolean isInArrivingTail(String namespaceId, HistorySegment segment);
+
+  /**
+   * Returns whether the tail of {@code version} is arriving, and can have a transition of the
+   * workflow after {@code storedSequence}. The first call asks the tail's origin, and returns true.
+   */
+  boolean awaitsTransition(WorkflowKey key, long version, long storedSequence);
 
   /**
    * Returns whether such a tail can still bring an outcome of {@code activity}. If so, the

@@ -1,11 +1,13 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.PendingActivity;
@@ -254,11 +256,34 @@ public final class WorkflowTransaction {
             .isSettled(getKey().namespaceId(), decision.getParentState().getTipId());
   }
 
-  /** Returns whether the workflow has transitions of a stranded tail that is still arriving. */
-  public boolean hasPartialTail() {
-    return replication
-        .lagWindows()
-        .hasPartialTail(getKey().namespaceId(), entry.getTree().getSegments());
+  /**
+   * Returns the highest version of which the winning branch has a stranded transition, while the
+   * partition's tail of that version is arriving, or else 0.
+   */
+  public long findArrivingVersion() {
+    HistoryTree tree = entry.getTree();
+    return tree.getSegments().stream()
+        .filter(
+            segment -> replication.lagWindows().isInArrivingTail(getKey().namespaceId(), segment))
+        .mapToLong(HistorySegment::getFailoverVersion)
+        .filter(
+            version ->
+                tree.getWinningBranch()
+                    .contains(TransitionIds.createId(version, tree.getLastSequence(version))))
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns whether a write would roll back a transition of this workflow that is yet to arrive in
+   * the tail of {@code version}. Returns false for the version 0.
+   */
+  public boolean awaitsWinningTail(long version) {
+    return version > 0
+        && decision.getState().getTipId().getFailoverVersion() <= version
+        && replication
+            .lagWindows()
+            .awaitsTransition(getKey(), version, entry.getTree().getLastSequence(version));
   }
 
   /**

@@ -9,7 +9,9 @@ import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.ChargingWorker;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -21,12 +23,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The stranded tail of the partition takes a minute to arrive, and no step waits for all of it. */
+/**
+ * The stranded tail of the partition takes a minute to arrive, and no step or message waits for all
+ * of it.
+ */
 class PartialTailTest extends PaymentFixture {
   private static final String OTHER_ID = "other";
+  private static final String TARGET_ID = "target";
   private static final int LINK_BYTES_PER_SECOND = 20_000;
   private static final int SIGNAL_BYTES = 10_000;
   private static final int SIGNAL_COUNT = 120;
+  private static final Duration TAIL_TRANSFER_TIME =
+      Duration.ofSeconds(SIGNAL_COUNT * SIGNAL_BYTES / LINK_BYTES_PER_SECOND);
   private static final Duration MAX_STEP_WAIT = Duration.ofSeconds(5);
 
   @ParameterizedTest
@@ -84,6 +92,76 @@ class PartialTailTest extends PaymentFixture {
     assertThat(startCharge(central).getTaskToken()).isEmpty();
     finishScenario();
     assertThat(getStepResults(west)).containsExactly("reserve@east");
+  }
+
+  @Test
+  void strandedMessageLeavesOnceItsSenderHasItsOwnTail() {
+    strandMessage();
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    failOverAndRestartEast();
+
+    scenario.runFor(MAX_STEP_WAIT.multipliedBy(3));
+
+    assertThat(listTargetSignals()).containsExactly("message");
+    assertTailIsIncomplete();
+    finishScenario();
+    assertThat(listRollbacks(central)).isEmpty();
+  }
+
+  @Test
+  void strandedMessageRollsBackNoLaterTailOfItsSender() {
+    strandMessage();
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    sendSignal(east, "later");
+    failOverAndRestartEast();
+
+    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
+    finishScenario();
+
+    assertThat(listTargetSignals()).containsExactly("message");
+    assertThat(listRollbacks(central)).isEmpty();
+  }
+
+  @Test
+  void strandedMessageRollsBackNoLaterTailOfItsTarget() {
+    strandMessage();
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    east.getClient().signalWorkflow(TARGET_ID, "stranded");
+    failOverAndRestartEast();
+
+    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
+    finishScenario();
+
+    assertThat(listTargetSignals()).containsExactly("stranded", "message");
+    assertThat(listRollbacks(central)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void liveMessageWaitsOnlyForATailThatItsTargetHasBegun(boolean hasTailBegun) {
+    startWorkflowsAndHoldReplication();
+    if (hasTailBegun) {
+      east.getClient().signalWorkflow(TARGET_ID, "stranded");
+    }
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    if (!hasTailBegun) {
+      east.getClient().signalWorkflow(TARGET_ID, "stranded");
+    }
+    failOverAndRestartEast();
+    central
+        .getClient()
+        .pollUntil(
+            "the first part of the tail",
+            () -> central.getClient().getHistory(OTHER_ID, ""),
+            events -> events.size() > 2);
+
+    sendMessage(central);
+    scenario.runFor(MAX_STEP_WAIT);
+
+    assertThat(listTargetSignals()).endsWith("message");
+    assertTailIsIncomplete();
+    finishScenario();
+    assertThat(listTargetSignals()).containsExactlyInAnyOrder("stranded", "message");
   }
 
   /** Waiting for the whole tail repeats no step that is salvaged by input, so nor may the index. */
@@ -154,9 +232,51 @@ class PartialTailTest extends PaymentFixture {
     return firstSignal;
   }
 
+  private void startWorkflowsAndHoldReplication() {
+    startOtherWorkflow();
+    startWithoutWorkers(TARGET_ID);
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+  }
+
+  private void strandMessage() {
+    startWorkflowsAndHoldReplication();
+    sendMessage(east);
+  }
+
+  private void sendMessage(SimulatedSite site) {
+    Command.Builder command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION);
+    command
+        .getSignalExternalWorkflowExecutionCommandAttributesBuilder()
+        .setSignalName("message")
+        .getExecutionBuilder()
+        .setWorkflowId(TARGET_ID);
+    sendSignal(site, "send");
+    completeWorkflowTask(site, command);
+  }
+
+  private List<String> listTargetSignals() {
+    return central.getClient().getHistory(TARGET_ID, "").stream()
+        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getSignalName())
+        .toList();
+  }
+
+  private void failOverAndRestartEast() {
+    east.killNodes();
+    central.getClient().failOverByForce();
+    restartEastOnLimitedLink();
+  }
+
   private void startOtherWorkflow() {
+    startWithoutWorkers(OTHER_ID);
+  }
+
+  private void startWithoutWorkers(String workflowId) {
     var start =
-        scenario.getRequests().createStart(OTHER_ID, Payloads.getDefaultInstance()).toBuilder();
+        scenario.getRequests().createStart(workflowId, Payloads.getDefaultInstance()).toBuilder();
     start.getTaskQueueBuilder().setName("without-workers");
     east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
   }

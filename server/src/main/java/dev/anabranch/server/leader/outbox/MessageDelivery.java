@@ -132,7 +132,16 @@ final class MessageDelivery {
     boolean stopsRun =
         isTerminatingStart()
             || (MessageReceiver.isStop(message) && MessageReceiver.isTarget(decision, message));
-    return stopsRun && decision.hasOpenRun() && !OutboxSender.isTailArriving(update);
+    return stopsRun && decision.hasOpenRun() && !awaitsTail(update);
+  }
+
+  /**
+   * A message waits for the rest of a tail that its target has begun to receive. One that was
+   * stranded itself also waits for a tail that has not begun, since it arrives ahead of many.
+   */
+  private boolean awaitsTail(WorkflowTransaction update) {
+    return update.awaitsWinningTail(update.findArrivingVersion())
+        || update.awaitsWinningTail(request.getStrandedVersion());
   }
 
   /**
@@ -241,7 +250,7 @@ final class MessageDelivery {
       WorkflowTransaction update, Optional<RunState> closedRun) {
     Decision decision = update.getDecision();
 
-    if (OutboxSender.isTailArriving(update)) {
+    if (awaitsTail(update)) {
       return DEFERRAL.toBuilder();
     }
     OutboxSender.requireVersion(decision, request.getFailoverVersion());

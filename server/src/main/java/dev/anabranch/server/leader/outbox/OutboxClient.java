@@ -55,15 +55,12 @@ final class OutboxClient {
     this.router = router;
   }
 
-  CompletableFuture<DeliverMessageResponse> deliverMessage(
-      String namespaceId, long failoverVersion, WorkflowMessage message) {
-    var request =
-        DeliverMessageRequest.newBuilder()
-            .setNamespaceId(namespaceId)
-            .setFailoverVersion(failoverVersion)
-            .setMessage(message);
+  CompletableFuture<DeliverMessageResponse> deliverMessage(DeliverMessageRequest request) {
     return callTarget(
-        namespaceId, message.getTarget().getWorkflowId(), DELIVER_MESSAGE, request.build());
+        request.getNamespaceId(),
+        request.getMessage().getTarget().getWorkflowId(),
+        DELIVER_MESSAGE,
+        request);
   }
 
   CompletableFuture<AwaitReplicationResponse> awaitReplication(

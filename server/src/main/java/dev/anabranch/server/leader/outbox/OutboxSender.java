@@ -13,6 +13,7 @@ import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
@@ -77,6 +78,7 @@ final class OutboxSender {
   private final Map<String, CompletableFuture<Boolean>> lastDeliveries = new HashMap<>();
 
   private long failoverVersion;
+  private long arrivingVersion;
   private int operationCount;
   private boolean isComplete = true;
   private boolean isStopped;
@@ -112,11 +114,6 @@ final class OutboxSender {
     }
   }
 
-  /** Returns whether a write would roll back the rest of a stranded tail that is arriving now. */
-  static boolean isTailArriving(WorkflowTransaction update) {
-    return update.canTailWin() && update.hasPartialTail();
-  }
-
   /** Begins the messages in the outbox that this sender has not begun. */
   void readMessages() {
     trackOperation(
@@ -132,7 +129,8 @@ final class OutboxSender {
       failoverVersion = decision.getFailoverVersion();
     }
     requireVersion(decision, failoverVersion);
-    if (isTailArriving(update)) {
+    arrivingVersion = update.findArrivingVersion();
+    if (update.awaitsWinningTail(arrivingVersion)) {
       isComplete = false;
       return new ClaimedOutbox(List.of(), TransitionIds.NONE);
     }
@@ -182,13 +180,18 @@ final class OutboxSender {
 
   private CompletableFuture<DeliverMessageResponse> deliverMessage(
       WorkflowMessage message, TransitionId tipId) {
+    DeliverMessageRequest request =
+        DeliverMessageRequest.newBuilder()
+            .setNamespaceId(key.namespaceId())
+            .setFailoverVersion(failoverVersion)
+            .setMessage(message)
+            .setStrandedVersion(
+                message.getCommandVersion() == failoverVersion ? 0 : arrivingVersion)
+            .build();
     return awaitConfirmedSender(message, tipId)
         .thenCompose(
             _ ->
-                retryCall(
-                    message,
-                    () -> client.deliverMessage(key.namespaceId(), failoverVersion, message),
-                    RETRY_BACKOFF.minDelay()));
+                retryCall(message, () -> client.deliverMessage(request), RETRY_BACKOFF.minDelay()));
   }
 
   /**

@@ -30,8 +30,11 @@ final class PartitionLagWindows implements LagWindows {
   private final OriginLogs logs;
   private final PeerSites peers;
   private final long startNanos;
-  private final Map<OriginLog, OutcomeIndex> indexesByLog = new HashMap<>();
+  private final Map<OriginLog, ArrivingTail> tailsByLog = new HashMap<>();
   private @Nullable TailFetcher fetcher;
+
+  /** What the origin of a stranded log has told about the entries that are yet to arrive. */
+  private record ArrivingTail(OutcomeIndex index, TailEnds ends) {}
 
   PartitionLagWindows(ReplicationSession session, OriginLogs logs, PeerSites peers) {
     this.session = session;
@@ -84,8 +87,16 @@ final class PartitionLagWindows implements LagWindows {
   }
 
   @Override
-  public boolean hasPartialTail(String namespaceId, List<HistorySegment> segments) {
-    return segments.stream().anyMatch(segment -> findArrivingLog(namespaceId, segment) != null);
+  public boolean isInArrivingTail(String namespaceId, HistorySegment segment) {
+    return findArrivingLog(namespaceId, segment) != null;
+  }
+
+  @Override
+  public boolean awaitsTransition(WorkflowKey key, long version, long storedSequence) {
+    OriginLog log = logs.findLog(key.namespaceId(), version);
+    return log != null
+        && isArriving(log)
+        && getTail(log).ends().mayEndAfter(key.workflowId(), storedSequence);
   }
 
   @Override
@@ -108,7 +119,9 @@ final class PartitionLagWindows implements LagWindows {
       return true;
     }
     long inputKey = Fingerprints.getInputKey(activity.getAttributes());
-    return switch (getIndex(log).lookUpStep(key.workflowId(), activity.getStepKey(), inputKey)) {
+    return switch (getTail(log)
+        .index()
+        .lookUpStep(key.workflowId(), activity.getStepKey(), inputKey)) {
       case PENDING -> true;
       case ABSENT -> false;
       case POSSIBLE -> !fetcher.tryCompleteTail(key, segment, getSourceSite(log));
@@ -142,16 +155,18 @@ final class PartitionLagWindows implements LagWindows {
     if (!log.equals(logs.findLatestLog(namespaceId))
         && session.getAuthority(namespaceId) instanceof Authority.Active
         && isArriving(log)) {
-      getIndex(log).continueLoad();
+      getTail(log).index().continueLoad();
     }
   }
 
-  private OutcomeIndex getIndex(OriginLog log) {
-    return indexesByLog.computeIfAbsent(
+  private ArrivingTail getTail(OriginLog log) {
+    return tailsByLog.computeIfAbsent(
         log,
         _ -> {
           scheduleIndexRemoval(log);
-          return new OutcomeIndex(session, log, getSourceSite(log));
+          String sourceSite = getSourceSite(log);
+          return new ArrivingTail(
+              new OutcomeIndex(session, log, sourceSite), new TailEnds(session, log, sourceSite));
         });
   }
 
@@ -162,7 +177,7 @@ final class PartitionLagWindows implements LagWindows {
           if (isArriving(log)) {
             scheduleIndexRemoval(log);
           } else {
-            indexesByLog.remove(log);
+            tailsByLog.remove(log);
           }
         });
   }

@@ -144,7 +144,10 @@ public final class ReplicatedTransitionStore implements TransitionSink {
   public CompletableFuture<WorkflowTailPage> readWorkflowTail(WorkflowTailRequest request) {
     return store.readRows(
         new WorkflowKey(request.getNamespaceId(), request.getWorkflowId()),
-        rows -> new WorkflowTailReader(rows, request.getAfterId()).readPage());
+        rows -> {
+          WorkflowTailReader reader = new WorkflowTailReader(rows, request.getAfterId());
+          return request.getIsEndOnly() ? reader.readEnd() : reader.readPage();
+        });
   }
 
   @Override

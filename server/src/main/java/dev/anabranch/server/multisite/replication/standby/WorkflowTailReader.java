@@ -39,6 +39,12 @@ final class WorkflowTailReader {
     return page.setLastSequence(lastId.getOriginSequence()).setEndSequence(endSequence).build();
   }
 
+  /** Returns a page that has only its end. Blocking. */
+  WorkflowTailPage readEnd() {
+    return page.setEndSequence(rows.readTree().getLastSequence(lastId.getFailoverVersion()))
+        .build();
+  }
+
   private boolean addTransition(Transition transition) {
     requireStored(transition.getParentId().equals(lastId));
     lastId = transition.getId();
