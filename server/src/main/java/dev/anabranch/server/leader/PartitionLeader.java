@@ -59,10 +59,7 @@ public final class PartitionLeader implements GroupLeader {
     reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());
     retention =
         new PartitionRetention(
-            store,
-            replication::getAcknowledgementState,
-            node.router(),
-            node.topology().getPartitionCount());
+            store, replication::getAcknowledgementState, node.router(), node.topology());
   }
 
   static CompletableFuture<PartitionLeader> open(

@@ -5,6 +5,7 @@ import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The failover versions of a namespace whose activation can have lacked confirmed history. */
 public final class LossVersions {
@@ -36,6 +37,17 @@ public final class LossVersions {
         .reduce(
             Math.max(namespace.getDeclaredVersion(), namespace.getFailoverVersionFloor()),
             Math::max);
+  }
+
+  /** Returns the loss version for which the active site scans the senders of messages, or 0. */
+  public static long getScanVersion(@Nullable NamespaceRecord namespace) {
+    long lossVersion = namespace == null ? 0 : getLatest(namespace);
+    // Until the namespace has left the versions of the loss, their watermarks still advance.
+    return namespace != null
+            && canHaveStandbyData(namespace)
+            && namespace.getFailoverVersion() >= lossVersion
+        ? lossVersion
+        : 0;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.anabranch.systemtest.children;
 
+import static dev.anabranch.server.partition.store.PartitionTable.PURGE;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,8 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
@@ -32,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West is the only site that remains, and one of its partitions has lagged behind the other. */
 class PendingChildCheckTest extends ThreeSiteFixture {
@@ -75,13 +77,9 @@ class PendingChildCheckTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A standby purges a deleted sender although it lacks the effect of its message",
-      withExceptions = AssertionError.class)
   void signalsOfDeletedSendersArriveAfterADeclaration() {
     sendSignalsWhileAPartitionLags();
-    PARENT_IDS.forEach(id -> deleteRun(east, id, ""));
-    scenario.runFor(Duration.ofSeconds(30));
+    deleteSenders();
 
     declareOtherSitesLost();
     west.getClient().awaitActive();
@@ -89,6 +87,84 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(90));
 
     assertEachReceiverHasOneSignal(west);
+  }
+
+  @Test
+  void signalsOfDeletedSendersArriveAfterARestore(@TempDir Path directory) throws IOException {
+    sendSignalsWhileAPartitionLags();
+    deleteSenders();
+
+    SimulatedSite site = restoreAllSitesFromWest(directory);
+    site.startWorker();
+    scenario.runFor(Duration.ofSeconds(90));
+
+    assertEachReceiverHasOneSignal(site);
+  }
+
+  @Test
+  void deletedSendersArePurgedOnceEverySiteHasTheirEffects() {
+    sendSignalsWhileAPartitionLags();
+    deleteSenders();
+    scenario.getSites().forEach(site -> assertThat(countRows(site, PURGE)).isPositive());
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    scenario.getSites().forEach(site -> assertThat(countRows(site, PURGE)).isZero());
+  }
+
+  @Test
+  void deletedSendersArePurgedOnceTheirLostSignalsAreRepeated(@TempDir Path directory)
+      throws IOException {
+    sendSignalsWhileAPartitionLags();
+    deleteSenders();
+
+    restoreAllSitesFromWest(directory).startWorker();
+    scenario.runFor(Duration.ofMinutes(11));
+
+    scenario.getSites().forEach(site -> assertThat(countRows(site, PURGE)).isZero());
+  }
+
+  @Test
+  void signalThatIsConfirmedAfterThePurgeOfItsSenderArrivesAfterADeclaration() {
+    String senderId = findWorkflowId("sender-", /* partitionIndex= */ 0);
+    String receiverId = findWorkflowId("receiver-", /* partitionIndex= */ 1);
+    scenario.expectLossOfConfirmedHistory();
+    east.startWorker();
+    east.getClient().startWorkflow(receiverId, AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(10));
+    cutOffOnePartition(west);
+    NetworkFault cutToCentral = cutOffOnePartition(central);
+    east.getClient().startWorkflow(senderId, new Step.SendSignal(receiverId, "loaded"));
+    scenario.runFor(Duration.ofSeconds(5));
+    deleteRun(east, senderId, "");
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(countRows(west, PURGE)).isZero();
+    assertThat(countRows(west, PartitionTable.OUTBOX)).isOne();
+    cutToCentral.heal();
+    scenario.waitUntil("the confirmation", () -> countRows(west, PartitionTable.OUTBOX) == 0);
+
+    declareOtherSitesLost();
+    west.getClient().awaitActive();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(west.getClient().getHistory(receiverId, ""))
+        .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .hasSize(1);
+  }
+
+  private String findWorkflowId(String prefix, int partitionIndex) {
+    String namespaceId = west.getClient().describeNamespace().getNamespace().getId();
+    return IntStream.range(0, 100)
+        .mapToObj(number -> prefix + number)
+        .filter(id -> new WorkflowKey(namespaceId, id).getPartitionIndex(2) == partitionIndex)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void deleteSenders() {
+    PARENT_IDS.forEach(id -> deleteRun(east, id, ""));
+    scenario.runFor(Duration.ofSeconds(30));
   }
 
   @Test
@@ -141,7 +217,7 @@ class PendingChildCheckTest extends ThreeSiteFixture {
         id -> east.getClient().startWorkflow(id, new Step.RunChild(List.of(AWAIT_RELEASE))));
     awaitParentEvents(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED);
     scenario.runFor(Duration.ofSeconds(10));
-    cutOffOnePartition();
+    cutOffOnePartition(west);
     PARENT_IDS.forEach(east.getClient()::terminateWorkflow);
     scenario.runFor(Duration.ofSeconds(5));
     assertThat(listOpenChildrenOfClosedParents(west)).isNotEmpty();
@@ -193,7 +269,7 @@ class PendingChildCheckTest extends ThreeSiteFixture {
                     new Step.Sleep(CHILD_DURATION),
                     new Step.SendSignal("receiver-of-" + id, "loaded")));
     scenario.runFor(Duration.ofSeconds(10));
-    cutOffOnePartition();
+    cutOffOnePartition(west);
     PARENT_IDS.forEach(id -> east.getClient().awaitResult(id));
     scenario.runFor(Duration.ofSeconds(5));
     assertThat(countRows(west, PartitionTable.OUTBOX)).isZero();
@@ -268,13 +344,13 @@ class PendingChildCheckTest extends ThreeSiteFixture {
                 .startWorkflow(id, new Step.RunChild(List.of(new Step.Sleep(CHILD_DURATION)))));
     scenario.runFor(Duration.ofSeconds(10));
     if (!losesResults) {
-      cutOffOnePartition();
+      cutOffOnePartition(west);
     }
     east.startWorker();
     awaitParentEvents(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED);
     if (losesResults) {
       scenario.runFor(Duration.ofSeconds(5));
-      cutOffOnePartition();
+      cutOffOnePartition(west);
       awaitParentEvents(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED);
     }
     scenario.runFor(Duration.ofSeconds(5));
@@ -285,14 +361,14 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     PARENT_IDS.forEach(id -> east.getClient().awaitEvents(id, type, 1));
   }
 
-  private void cutOffOnePartition() {
-    NodeId leader = getLeaderAtWest(1);
-    assertThat(getLeaderAtWest(0)).isNotEqualTo(leader);
-    scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchNode(leader)));
+  private NetworkFault cutOffOnePartition(SimulatedSite site) {
+    NodeId leader = getLeader(site, 1);
+    assertThat(getLeader(site, 0)).isNotEqualTo(leader);
+    return scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchNode(leader)));
   }
 
-  private NodeId getLeaderAtWest(int partitionIndex) {
-    return Objects.requireNonNull(west.getNodes().getFirst().findNode())
+  private static NodeId getLeader(SimulatedSite site, int partitionIndex) {
+    return Objects.requireNonNull(site.getNodes().getFirst().findNode())
         .getReplicaHost()
         .getStatuses()
         .stream()

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.partition.BranchScan;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.HashMap;

@@ -26,7 +26,10 @@ import java.util.Set;
  * ignores the repeat.
  */
 final class LostMessageFinder {
-  /** A message, by the transition that has enqueued it. Its payload is not held in memory. */
+  /**
+   * A message, by the transition that has enqueued it or by the purge boundary, without its
+   * payload.
+   */
   record LostMessage(String messageId, TransitionId enqueuedId, WorkflowKey target) {}
 
   private final String namespaceId;
@@ -68,7 +71,7 @@ final class LostMessageFinder {
     }
   }
 
-  private void visitMessage(TransitionId transitionId, WorkflowMessage message) {
+  void visitMessage(TransitionId transitionId, WorkflowMessage message) {
     String messageId = message.getId();
     uncertainIds.remove(messageId);
     candidatesById.remove(messageId);

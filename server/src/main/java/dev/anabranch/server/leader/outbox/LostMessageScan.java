@@ -2,16 +2,23 @@ package dev.anabranch.server.leader.outbox;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.child.ChildRestarts;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.leader.outbox.LostMessageFinder.LostMessage;
+import dev.anabranch.server.partition.BranchScan;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.store.Failures;
+import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.List;
@@ -27,6 +34,7 @@ final class LostMessageScan {
   private final LostEffects effects;
 
   private final LostMessageFinder finder;
+  private TransitionId lastVisitedId = TransitionIds.NONE;
 
   LostMessageScan(Partition partition, WorkflowKey key, LostEffects effects) {
     this.partition = partition;
@@ -48,7 +56,7 @@ final class LostMessageScan {
         .thenCompose(
             isCandidate ->
                 isCandidate
-                    ? BranchScan.scanBranch(partition, key, this::visitPage)
+                    ? partition.readWorkflow(key).thenCompose(this::visitBranch)
                     : completedFuture(null))
         .thenApply(_ -> finder.listLostMessages());
   }
@@ -63,7 +71,7 @@ final class LostMessageScan {
                     key,
                     update -> {
                       if (!update.isOnWinningBranch(lost.enqueuedId())) {
-                        throw Failures.createBranchChangedError(key);
+                        throw createHistoryChangedError(key);
                       }
                       if (!isLeftToChildCheck(lost, update.getDecision().getState())) {
                         messages.forEach(
@@ -81,16 +89,37 @@ final class LostMessageScan {
             .anyMatch(child -> child.getMessageId().equals(lost.messageId()));
   }
 
-  /** The result is empty if the transition has been purged since the scan. */
+  /** A purge can pass the transition that has enqueued a lost message, but not its confirmation. */
+  private CompletableFuture<Void> visitBranch(WorkflowSnapshot snapshot) {
+    lastVisitedId = snapshot.purgeBoundaryId();
+    return BranchScan.readBoundaryOutbox(partition, snapshot)
+        .thenCompose(
+            outbox -> {
+              outbox.forEach(message -> finder.visitMessage(lastVisitedId, message));
+              return BranchScan.scanBranchAfter(
+                  partition, key, snapshot.getBranch(), lastVisitedId, this::visitPage);
+            });
+  }
+
+  /** Returns the message, unless it has been sent again and purged since the scan. */
   private static List<WorkflowMessage> readMessages(WorkflowRows rows, LostMessage lost) {
+    WorkflowHead head = rows.findHead();
     Transition transition = rows.findTransition(lost.enqueuedId());
-    if (transition == null) {
-      return List.of();
+    List<WorkflowMessage> messages = List.of();
+    if (head != null && !TransitionIds.isAfter(lost.enqueuedId(), head.getPurgeBoundaryId())) {
+      Branch purgedBranch = rows.readTree().getBranch(head.getPurgeBoundaryId());
+      messages = rows.readLatestCheckpoint(purgedBranch).getOutboxList();
+    } else if (transition != null) {
+      messages =
+          transition.getRecordsList().stream().map(TransitionRecord::getMessageEnqueued).toList();
     }
-    return transition.getRecordsList().stream()
-        .map(TransitionRecord::getMessageEnqueued)
-        .filter(message -> message.getId().equals(lost.messageId()))
-        .toList();
+    return messages.stream().filter(message -> message.getId().equals(lost.messageId())).toList();
+  }
+
+  /** Returns an error that makes {@link PendingChildCheck} check {@code key} again. */
+  static ApiException createHistoryChangedError(WorkflowKey key) {
+    return new ApiException(
+        Code.ABORTED, "The history of workflow %s has changed during its check.".formatted(key));
   }
 
   /** Reads backwards, so that most workflows need no scan of their whole history. */
@@ -113,7 +142,15 @@ final class LostMessageScan {
   }
 
   private CompletableFuture<Void> visitPage(List<Transition> page) {
-    page.forEach(finder::visitTransition);
-    return completedFuture(null);
+    return partition
+        .readWorkflow(key)
+        .thenAccept(
+            current -> {
+              if (TransitionIds.isAfter(current.purgeBoundaryId(), lastVisitedId)) {
+                throw createHistoryChangedError(key);
+              }
+              page.forEach(finder::visitTransition);
+              lastVisitedId = page.getLast().getId();
+            });
   }
 }

@@ -26,7 +26,6 @@ import dev.anabranch.server.partition.NamespaceScan;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.cache.UnsealedSlots;
 import dev.anabranch.server.partition.cache.WorkflowLoader;
-import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
@@ -111,14 +110,7 @@ final class PendingChildCheck implements GroupLeader {
   public void close() {}
 
   private long getLossVersion(String namespaceId) {
-    NamespaceRecord namespace = directory.findById(namespaceId);
-    long lossVersion = namespace == null ? 0 : LossVersions.getLatest(namespace);
-    // Until the namespace has left the versions of the loss, their watermarks still advance.
-    return namespace != null
-            && LossVersions.canHaveStandbyData(namespace)
-            && namespace.getFailoverVersion() >= lossVersion
-        ? lossVersion
-        : 0;
+    return LossVersions.getScanVersion(directory.findById(namespaceId));
   }
 
   private void checkNextPage(String namespaceId) {
@@ -321,7 +313,7 @@ final class PendingChildCheck implements GroupLeader {
                     key,
                     update -> {
                       if (!update.isOnWinningBranch(history.tipId())) {
-                        throw Failures.createBranchChangedError(key);
+                        throw LostMessageScan.createHistoryChangedError(key);
                       }
                       HistoryEvent initiated = history.events().get(Math.toIntExact(eventId - 1));
                       ChildRestarts.repeatStart(update.getDecision(), child, initiated);

@@ -50,6 +50,7 @@ final class HistoryPurge {
   private final TransitionId requestId;
   private final Function<TransitionId, AcknowledgementState> settlements;
   private final TombstoneQueue tombstones;
+  private final MessageEffects effects;
   private TransitionId gcWatermarkId = TransitionIds.NONE;
   private TransitionId settledId = TransitionIds.NONE;
   private boolean hasCorruptBlocks;
@@ -68,7 +69,9 @@ final class HistoryPurge {
       WorkflowKey key,
       TransitionId requestId,
       Function<TransitionId, AcknowledgementState> settlements,
-      TombstoneQueue tombstones) {
+      TombstoneQueue tombstones,
+      MessageEffects effects) {
+    this.effects = effects;
     this.tombstones = tombstones;
     this.store = store;
     this.session = store.getSession();
@@ -103,14 +106,27 @@ final class HistoryPurge {
         .thenCompose(_ -> new OldestRunScan(store, snapshot, settledId).findPlan(requestId))
         .thenCompose(
             plan -> plan.isPresent() ? completedFuture(plan.get()) : planFromAllRuns(snapshot))
-        .thenCompose(
-            plan ->
-                purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId()), null))
+        .thenCompose(plan -> purgeIfEffectsSettled(snapshot, plan))
         .exceptionallyCompose(
             failure ->
                 ApiException.fromFailure(failure).getCode() == Code.DATA_LOSS
                     ? purgeCorruptHistory(snapshot)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Outcome> purgeIfEffectsSettled(
+      WorkflowSnapshot snapshot, PurgePlan plan) {
+    return effects
+        .findState(snapshot, plan.boundaryId())
+        .thenCompose(
+            state ->
+                switch (state) {
+                  case SETTLED ->
+                      purgeToBoundary(
+                          plan, snapshot.getBranch().truncateAfter(plan.boundaryId()), null);
+                  case PENDING -> completedFuture(Outcome.RETRY);
+                  case LOST -> completedFuture(Outcome.SKIPPED);
+                });
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -50,7 +51,8 @@ public final class PartitionRetention {
       WorkflowStore store,
       BiFunction<String, TransitionId, AcknowledgementState> settlements,
       GroupRouter router,
-      int partitionCount) {
+      Topology topology) {
+    int partitionCount = topology.getPartitionCount();
     this.store = store;
     this.session = store.getSession();
     this.archiver = new PartitionArchiver(store, router, settlements);
@@ -59,7 +61,12 @@ public final class PartitionRetention {
     this.settlementReporter = new SettlementReporter(store, settlements);
     this.barrier = new SettlementBarrier(store, router, partitionCount);
     this.tombstones = new TombstoneQueue(store, settlements, barrier);
-    this.purges = new PurgeQueue(store, settlements, tombstones);
+    this.purges =
+        new PurgeQueue(
+            store,
+            settlements,
+            tombstones,
+            new MessageEffects(store, router, topology.getLocalNode().site(), partitionCount));
     this.heartbeats = new HeartbeatPurge(store, settlements);
   }
 
@@ -69,6 +76,9 @@ public final class PartitionRetention {
     endpoint.register(
         SettlementBarrier.GET_STATUS,
         (leader, request) -> accessor.apply(leader).settlementReporter.getStatus(request));
+    endpoint.register(
+        MessageEffects.GET_STATUS,
+        (leader, request) -> accessor.apply(leader).settlementReporter.getEffectStatus(request));
     endpoint.register(
         ArchiveExtents.GET_POSITION,
         (leader, request) -> accessor.apply(leader).archiver.readPosition(request));

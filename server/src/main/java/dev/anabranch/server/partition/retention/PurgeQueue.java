@@ -18,12 +18,15 @@ final class PurgeQueue implements RowSweep.RowHandler {
   private final WorkflowStore store;
   private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
   private final TombstoneQueue tombstones;
+  private final MessageEffects effects;
   private final RowSweep sweep;
 
   PurgeQueue(
       WorkflowStore store,
       BiFunction<String, TransitionId, AcknowledgementState> settlements,
-      TombstoneQueue tombstones) {
+      TombstoneQueue tombstones,
+      MessageEffects effects) {
+    this.effects = effects;
     this.tombstones = tombstones;
     this.store = store;
     this.settlements = settlements;
@@ -62,7 +65,7 @@ final class PurgeQueue implements RowSweep.RowHandler {
   private CompletableFuture<Boolean> runPurge(WorkflowKey key, TransitionId id) {
     String namespaceId = key.namespaceId();
     return new HistoryPurge(
-            store, key, id, settled -> settlements.apply(namespaceId, settled), tombstones)
+            store, key, id, settled -> settlements.apply(namespaceId, settled), tombstones, effects)
         .purgeHistory()
         .thenApply(
             outcome -> {

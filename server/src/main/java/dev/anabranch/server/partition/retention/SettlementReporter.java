@@ -7,11 +7,17 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.outbox.ChildCheckProgress;
 import dev.anabranch.protocol.reconciliation.DirtyFlag;
+import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.protocol.retention.EffectStatus;
+import dev.anabranch.protocol.retention.EffectStatusRequest;
 import dev.anabranch.protocol.retention.SettlementStatus;
 import dev.anabranch.protocol.retention.SettlementStatusRequest;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.namespace.LossVersions;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WriteLease;
 import dev.anabranch.server.partition.context.StateChange;
@@ -20,7 +26,10 @@ import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
-/** Answers the requests of {@link SettlementBarrier} for one partition. Confined to its loop. */
+/**
+ * Answers {@link SettlementBarrier} and {@link MessageEffects} for one partition. Confined to its
+ * loop.
+ */
 final class SettlementReporter {
   private static final byte[] EMPTY_VALUE = {};
 
@@ -69,12 +78,42 @@ final class SettlementReporter {
             .setLeaderEpoch(store.getSession().getEpoch())
             .setStopMessageRevision(stopMessageRevision)
             .build();
+    long scanVersion = getScanVersion(namespaceId);
     return store
         .getSession()
         .awaitCommit()
         .thenCompose(_ -> store.getSession().confirmLeadership())
-        .thenCompose(_ -> store.getSession().read(reader -> hasPendingWork(reader, namespaceId)))
+        .thenCompose(
+            _ ->
+                store.getSession().read(reader -> hasPendingWork(reader, namespaceId, scanVersion)))
         .thenApply(isPending -> isPending ? SettlementStatus.getDefaultInstance() : status);
+  }
+
+  /**
+   * The first entry of a later version settles only when the sites have exchanged their earlier
+   * logs. So an effect that is still missing then is lost.
+   */
+  CompletableFuture<EffectStatus> getEffectStatus(EffectStatusRequest request) {
+    String namespaceId = request.getNamespaceId();
+    TransitionId effectId = request.getLastEffectId();
+    EffectStatus.Builder status =
+        EffectStatus.newBuilder().setLossVersion(getScanVersion(namespaceId));
+    for (Watermark end : store.getWriteLease().listCommittedWatermarks(namespaceId)) {
+      long version = end.getFailoverVersion();
+      status.putSequencesByVersion(version, end.getSequence());
+      long sequence = version == effectId.getFailoverVersion() ? effectId.getOriginSequence() : 1;
+      if (version >= effectId.getFailoverVersion()
+          && sequence <= end.getSequence()
+          && settlements.apply(namespaceId, TransitionIds.createId(version, sequence))
+              != AcknowledgementState.PENDING) {
+        status.setSettled(true);
+      }
+    }
+    return completedFuture(status.build());
+  }
+
+  private long getScanVersion(String namespaceId) {
+    return LossVersions.getScanVersion(store.getContext().getDirectory().findById(namespaceId));
   }
 
   private static boolean hasStopMessage(WorkflowState state) {
@@ -82,9 +121,22 @@ final class SettlementReporter {
         && state.getOutboxList().stream().anyMatch(ChildModes::terminatesOrphan);
   }
 
-  private static boolean hasPendingWork(KeyValueReader reader, String namespaceId) {
+  private static boolean hasPendingWork(
+      KeyValueReader reader, String namespaceId, long scanVersion) {
     return hasUnreconciledWorkflow(reader, namespaceId)
-        || hasRows(reader, PartitionTable.STOP_MESSAGE, namespaceId);
+        || hasRows(reader, PartitionTable.STOP_MESSAGE, namespaceId)
+        || (scanVersion > 0 && !hasCompletedScan(reader, namespaceId, scanVersion));
+  }
+
+  /** The scan after a loss needs the history of deleted senders, and their targets' input IDs. */
+  private static boolean hasCompletedScan(
+      KeyValueReader reader, String namespaceId, long scanVersion) {
+    byte[] row = reader.get(PartitionTable.CHILD_CHECK.startKey().addString(namespaceId).build());
+    if (row == null) {
+      return false;
+    }
+    ChildCheckProgress progress = StoredRows.parseRow(ChildCheckProgress.parser(), row);
+    return progress.getLossVersion() == scanVersion && progress.getComplete();
   }
 
   /**
