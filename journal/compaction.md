@@ -74,7 +74,7 @@ did nothing: it had to be high enough for flushes, and a compaction still took 6
 | Now | Why |
 | --- | --- |
 | Normal priority | No priority inversion |
-| `CompactionPacer` limits reads to the pending bytes over 45 s, and doubles that for every two files in level 0 above 20 | A flush reads nothing, so the limit can be low |
+| `CompactionPacer` limits reads to the pending bytes over 45 s, and doubles that for every two files in level 0 above 20, or 15 since 0.5.0 | A flush reads nothing, so the limit can be low |
 | Starts and signals are refused in proportion, from 60 to 90% of the debt at which RocksDB slows writes | A stall also stops the steps in progress |
 | The control loop may buffer 16 times as much as a data loop | Leases and Raft heartbeats of the metadata groups continue in a stall |
 
@@ -82,7 +82,7 @@ In ten minutes of overload on nodes of 3 cores, samples of the compaction thread
 control loop's buffer have unit tests only. A node judges by its own debt: replicas store the same rows, and one slow follower must not stop
 a site. The size of the write buffer is not a signal, because it grows only once the stall has begun.
 
-Release 0.5.0 paces flushes too, and runs these threads at nice 5 ([stalls.md](stalls.md)).
+Release 0.5.0 paces flushes too, and runs them at nice 5 ([stalls.md](stalls.md)).
 
 ## Deleted data on an idle node
 

@@ -27,9 +27,8 @@ No result was wrong, and no step repeated. Steps loaded 0.84 workflows each, and
 
 - **The main number's ranges touch, and the search understates 0.4.0.** In its second and third run, a failed phase at 2,700 steps/s ended or lowered the search. Its first run equalled the first of 0.5.0.
   The p99 at equal rates is better evidence: it was lower in every comparison at 2,700 or more steps/s, except for one at 2,700 and one at 3,360.
-- **The closed loop has not gained, and costs 6 to 9% more CPU per step.** Compaction is most of that difference.
-- **The closed loop now meets refusals, and their cause was not established.** The suspect is write pressure. After two minutes of saturation, compactions at nice 5 that share their limit with flushes ([stalls.md](stalls.md)) may fall behind
-  until level 0 has 29 files. That fits the compaction time. No open-loop phase had a refusal. The next step is to log the files of level 0 in this run, with and without 58739aed and 531b4016.
+- **The closed loop has not gained, and costs 6 to 9% more CPU per step.** Compaction is 59, 39 and 27 µs of the differences of 53, 57 and 79 µs: all of it in the pair that the host disturbed, and a third in the last.
+- **The closed loop met refusals**, because [level 0 reached 29 files](bugs/level-0-refuses-calls-at-saturation.md). That was fixed after these runs. No open-loop phase had a refusal.
 
 ## Every open-loop phase
 

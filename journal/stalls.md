@@ -63,8 +63,9 @@ The conclusion of [the earlier trace](tail-of-cold-steps.md#the-tail-is-the-body
 No nice value has that effect. But the store's writer starved for up to 3.6 s, part of the work moved to the next window, and a thread cannot leave that policy without a privilege.
 A starved thread can hold RocksDB's mutex or one of the two arenas of `malloc`. [Nice 19](compaction.md#pacing) has already cost leases that way. A negative nice value needs a privilege too.
 
-At nice 5, a batch thread has a third of a loop's weight. Each needs at most a fifth of the data loop's time in these runs. The price is a slower compilation on a saturated node, which was not measured.
-The windows had a slice of 20 ms. Nodes use 8, because kernels before 6.17 may let a slice run out while a preempted loop waits. Kernels before 6.12 ignore it.
+At nice 5, a batch thread has a third of a loop's weight, so it gets a quarter of a core beside one busy thread and a seventh beside two.
+Compactions need up to a third of a core at saturation, and [have the normal priority again](bugs/level-0-refuses-calls-at-saturation.md). The other batch threads need at most a seventh each. The price is a slower compilation on a saturated node, which was not measured.
+The windows had a slice of 20 ms. Nodes use 8, which bounds a loop's wait if a kernel lets the slice run out. Only Linux 7.3 was measured.
 
 ## Flushes
 
@@ -105,4 +106,4 @@ A node with the default initial heap has a smaller young generation than `bench 
 | The data loop pinned to one core, and all other threads to the other | The second core saturates. One disturbed run |
 | Data in memory | One run, which the host disturbed. Its p99 was still 111 ms |
 
-The cost per step at low load with a real SDK was not worked on. [The final comparison](final-figures-0.5.0.md) has the result, and refusals at saturation that the priorities or the paced flushes may cause.
+The cost per step at low load with a real SDK was not worked on. [The final comparison](final-figures-0.5.0.md) has the result, and refusals at saturation that [the priorities and the paced flushes caused](bugs/level-0-refuses-calls-at-saturation.md).

@@ -19,8 +19,11 @@ final class CompactionPacer implements AutoCloseable {
   /** The time in which the pending compactions are to finish. */
   private static final int TARGET_SECONDS = 45;
 
-  /** Above this count, the rate doubles with every second file, long before writes stall. */
-  private static final int MAX_NORMAL_LEVEL_0_FILE_COUNT = 20;
+  /**
+   * Above this count, the rate doubles with every second file. Files keep arriving during a
+   * compaction, so the limit must vanish well before the write pressure begins.
+   */
+  private static final int MAX_NORMAL_LEVEL_0_FILE_COUNT = 15;
 
   /** The write pressure rises between these shares of the debt at which RocksDB delays writes. */
   private static final double NO_PRESSURE_SHARE = 0.6;
@@ -65,13 +68,13 @@ final class CompactionPacer implements AutoCloseable {
   /** Returns the limit of all reads and writes. A compaction writes about as much as it reads. */
   static long computeSharedLimit(
       long compactionReadBytesPerSecond, long flushingBytes, double fullMemtableCount) {
-    long normalRate = Math.max(2 * compactionReadBytesPerSecond, flushingBytes / FLUSH_SECONDS);
+    long normalRate = 2 * compactionReadBytesPerSecond + flushingBytes / FLUSH_SECONDS;
     double excessCount = Math.max(0, fullMemtableCount - MAX_NORMAL_MEMTABLE_COUNT);
     double rate = normalRate * Math.pow(2, DOUBLINGS_PER_MEMTABLE * excessCount);
     return (long) Math.min(MAX_SHARED_BYTES_PER_SECOND, rate);
   }
 
-  /** Begins where the rate has risen to over 20 times the normal one, and so limits nothing. */
+  /** Begins where the rate has risen to over 100 times the normal one, and so limits nothing. */
   static double computeWritePressure(long pendingBytes, int level0FileCount) {
     double stallShare =
         Math.max(

@@ -19,15 +19,17 @@ import org.slf4j.LoggerFactory;
  * Lets the threads that serve requests preempt those that compute in bursts. It needs no privilege.
  * See journal/stalls.md.
  *
- * <p>A batch thread keeps a third of the normal weight, which is more than its share of a node's
- * work. With less, it could starve while it holds a lock of RocksDB or of the allocator.
+ * <p>A batch thread keeps a third of the normal weight: it gets a quarter of a core beside one busy
+ * thread, and a seventh beside two. With less, it could starve while it holds a lock of RocksDB or
+ * of the allocator. Compactions need more at saturation, so only {@link CompactionPacer} slows
+ * them.
  */
 public final class ThreadPriorities {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
 
   /** As Linux truncates them. None starts a thread for requests, which would inherit the policy. */
   private static final Set<String> BATCH_THREAD_NAMES =
-      Set.of("rocksdb:low", "rocksdb:high", "store-writer", "C2 CompilerThre");
+      Set.of("rocksdb:high", "store-writer", "C2 CompilerThre");
 
   private static final int NICE_INCREMENT = 5;
   private static final int MAX_NICE = 19;

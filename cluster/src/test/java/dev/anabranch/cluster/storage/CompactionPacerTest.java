@@ -27,10 +27,29 @@ final class CompactionPacerTest {
   void flushFinishesInTwoSecondsAndSpeedsUpAsTheNextMemtableFills() {
     assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 0, 0.9))
         .isEqualTo(2 * MIN_BYTES_PER_SECOND);
-    assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 128 << 20, 1.2)).isEqualTo(64 << 20);
-    assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 128 << 20, 1.5)).isEqualTo(256 << 20);
+    assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 128 << 20, 1.2)).isEqualTo(80 << 20);
+    assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 128 << 20, 1.5)).isEqualTo(320 << 20);
     assertThat(computeSharedLimit(MIN_BYTES_PER_SECOND, 1 << 20, 2.25))
         .isEqualTo(MAX_SHARED_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void flushTakesNothingFromTheRateOfCompactions() {
+    long readRate = 4 * MIN_BYTES_PER_SECOND;
+    long flushRate = computeSharedLimit(0, 32 << 20, 1);
+
+    assertThat(computeSharedLimit(readRate, 32 << 20, 1) - flushRate).isEqualTo(2 * readRate);
+  }
+
+  /** At saturation, up to five files arrive during a compaction that only the processor limits. */
+  @Test
+  void rateStopsLimitingFiveFilesBeforeCallsAreRefused() {
+    int fileCount = 0;
+    while (computeBytesPerSecond(0, fileCount) < 16 * MIN_BYTES_PER_SECOND) {
+      fileCount++;
+    }
+
+    assertThat(CompactionPacer.computeWritePressure(0, fileCount + 5)).isZero();
   }
 
   @Test

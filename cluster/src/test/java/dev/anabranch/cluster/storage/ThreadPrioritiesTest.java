@@ -25,7 +25,7 @@ final class ThreadPrioritiesTest {
   private record Priority(int policy, int niceValue) {}
 
   @Test
-  void lowersTheThreadsOfRocksDbOnceAndLeavesOthers(@TempDir Path directory) throws IOException {
+  void lowersFlushesOnceAndLeavesCompactions(@TempDir Path directory) throws IOException {
     assumeTrue(LinuxCalls.isSupported());
     Priority normal = parsePriority(Files.readString(Path.of("/proc/thread-self/stat")));
     assumeTrue(normal.policy() == 0);
@@ -36,7 +36,7 @@ final class ThreadPrioritiesTest {
 
     var expected = new Priority(SCHED_BATCH, Math.min(19, normal.niceValue() + 5));
     assertThat(readPrioritiesByName())
-        .containsEntry("rocksdb:low", expected)
+        .containsEntry("rocksdb:low", normal)
         .containsEntry("rocksdb:high", expected)
         .containsEntry("VM Thread", normal);
   }
