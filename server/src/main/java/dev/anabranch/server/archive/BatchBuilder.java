@@ -15,7 +15,8 @@ import java.util.List;
 
 /** Collects the runs of one batch. Not thread-safe. */
 public final class BatchBuilder {
-  private record Item(WorkflowExecutionInfo info, ByteSource bytes, long length) {}
+  private record Item(
+      WorkflowExecutionInfo info, ByteSource bytes, long length, TransitionId closeId) {}
 
   private final List<Item> items = new ArrayList<>();
   private final List<Manifest.Supersession> supersessions = new ArrayList<>();
@@ -31,7 +32,7 @@ public final class BatchBuilder {
       DescribeWorkflowExecutionResponse description, ByteSource history, TransitionId id) {
     ByteSource bytes = BatchFormat.encodeItem(description, history);
     long length = bytes.sizeIfKnown().get();
-    items.add(new Item(description.getWorkflowExecutionInfo(), bytes, length));
+    items.add(new Item(description.getWorkflowExecutionInfo(), bytes, length, id));
     byteCount += length;
     lastId = Comparators.max(lastId, id, TransitionIds.ORDER);
   }
@@ -71,7 +72,9 @@ public final class BatchBuilder {
               info.getHistoryLength(),
               offset,
               item.length(),
-              item.bytes().hash(Hashing.crc32c()).asInt()));
+              item.bytes().hash(Hashing.crc32c()).asInt(),
+              item.closeId().getFailoverVersion(),
+              item.closeId().getOriginSequence()));
       offset += item.length();
     }
     return new Manifest(

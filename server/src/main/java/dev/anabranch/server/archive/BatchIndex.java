@@ -44,10 +44,15 @@ public final class BatchIndex {
   /** Like {@link BatchLog#countBatches}, and includes the lost last batches that have a shard. */
   public long countBatches(long knownCount) {
     long batchCount = log.countBatches(knownCount);
-    while (hasShard(new IndexBlock(0, batchCount), 0)) {
+    while (hasBatchShard(batchCount)) {
       batchCount = log.countBatches(batchCount + 1);
     }
     return batchCount;
+  }
+
+  /** Returns whether the batch {@code number} has a shard of its own, which outlasts its loss. */
+  public boolean hasBatchShard(long number) {
+    return hasShard(new IndexBlock(0, number), 0);
   }
 
   /** Returns whether a stored shard has the key {@code hash} for the batch {@code number}. */

@@ -35,13 +35,15 @@ abstract class ArchiveFixture extends ThreeSiteFixture {
   private final int partitionCount;
 
   ArchiveFixture(ScenarioOptions options) {
-    super(
-        options
-            .withSettings(
-                SettingsUpdate.newBuilder()
-                    .setRetention(Durations.fromSeconds(RETENTION.toSeconds())))
-            .withConfigValue("archive.interval", "2s"));
+    super(addArchiveOptions(options));
     partitionCount = options.partitionCount();
+  }
+
+  static ScenarioOptions addArchiveOptions(ScenarioOptions options) {
+    return options
+        .withSettings(
+            SettingsUpdate.newBuilder().setRetention(Durations.fromSeconds(RETENTION.toSeconds())))
+        .withConfigValue("archive.interval", "2s");
   }
 
   void setArchive(String url) {

@@ -10,15 +10,21 @@ import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.systemtest.fixture.SimulatedBackup;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A store that loses or replaces objects after their upload. */
 class ArchiveLossTest extends ArchiveFixture {
+
+  private final String namespaceId = east.getClient().describeNamespace().getNamespace().getId();
 
   ArchiveLossTest() {
     super(OPTIONS);
@@ -65,7 +71,6 @@ class ArchiveLossTest extends ArchiveFixture {
 
   @Test
   void archiveWithoutAnIdStaysInUse() {
-    String namespaceId = east.getClient().describeNamespace().getNamespace().getId();
     objectStore
         .getObjects()
         .put("%s/%s/anabranch-archive".formatted(URL, namespaceId), ByteString.copyFromUtf8("1\n"));
@@ -182,6 +187,80 @@ class ArchiveLossTest extends ArchiveFixture {
         .hasMessageContaining(getBatchUrl(2));
   }
 
+  @Test
+  void lossOfABatchAndItsShardDoesNotExposeTheVersionFromBeforeARestore(@TempDir Path directory)
+      throws IOException {
+    String earlierRunId = closeRun(east, "earlier");
+    setArchive(URL);
+    String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(ROUNDS);
+    SimulatedBackup backup = SimulatedBackup.createBackup(east, directory);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.runFor(ROUNDS);
+    scenario.expectLossOfConfirmedHistory();
+    scenario.expectLossOfUnsavedHistory();
+    scenario.loseAllSites();
+    backup.restoreSite(east, addArchiveOptions(OPTIONS), /* areAllSitesLost= */ true);
+    scenario.healFaults();
+    east.getClient().awaitActive();
+    sendSignal(east, "only-after-the-restore");
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.runFor(ROUNDS);
+    awaitExpiry();
+    assertThat(readFeed().listRunIds()).containsExactly(earlierRunId, runId, runId);
+
+    removeBatchAndShard(2);
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertDataLoss(site, runId, getBatchUrl(2));
+      assertThat(site.getClient().getHistory("earlier", earlierRunId)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void lossOfALaterBatchAndItsShardLeavesTheOtherRunsReadableAfterFailovers() {
+    String runId = archiveRun(Duration.ZERO);
+    west.getClient().failOverByForce();
+    central.getClient().failOverGracefully();
+    closeRun(central, "other");
+    scenario.runFor(ROUNDS);
+    awaitExpiry();
+
+    removeBatchAndShard(1);
+
+    scenario
+        .getSites()
+        .forEach(site -> assertThat(describeRun(site, runId).hasCloseTime()).isTrue());
+  }
+
+  @Test
+  void numberOfALostBatchThatOnlyADeadSiteKnowsIsNotUsedAgain() {
+    setArchive(URL);
+    scenario.runFor(ROUNDS);
+    closeRun(east, WORKFLOW_ID);
+    scenario.waitUntil("the upload", () -> objectStore.getObjects().containsKey(getShardUrl(0)));
+    east.killNodes();
+    ByteString batch = objectStore.getObjects().remove(getBatchUrl(0));
+
+    west.getClient().failOverByForce();
+    closeRun(west, "other");
+    scenario.runFor(ROUNDS);
+
+    assertThat(objectStore.getObjects()).doesNotContainKey(getBatchUrl(0));
+    objectStore.getObjects().put(getBatchUrl(0), batch);
+    scenario.runFor(ROUNDS.multipliedBy(2));
+    assertThat(readFeed().listRunIds()).hasSize(2);
+  }
+
+  private void removeBatchAndShard(long number) {
+    assertThat(objectStore.getObjects().remove(getBatchUrl(number))).isNotNull();
+    assertThat(objectStore.getObjects().remove(getShardUrl(number))).isNotNull();
+  }
+
+  private String getShardUrl(long number) {
+    return "%s/%s/index/0/0/%09d-0000".formatted(URL, namespaceId, number);
+  }
+
   private String archiveRun(Duration runTime) {
     setArchive(URL);
     String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
@@ -205,7 +284,6 @@ class ArchiveLossTest extends ArchiveFixture {
   }
 
   private String getBatchUrl(long number) {
-    String namespaceId = east.getClient().describeNamespace().getNamespace().getId();
     return "%s/%s/batches/0/000000/%09d.binpb".formatted(URL, namespaceId, number);
   }
 }

@@ -9,6 +9,7 @@ import dev.anabranch.server.api.job.ServerCalls;
 import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.multisite.failover.FailoverModule;
+import dev.anabranch.server.multisite.replication.ReplicationControl;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 
@@ -26,7 +27,14 @@ public final class ArchiveModule {
     NamespaceDirectory directory = failover.getDirectory();
     Topology topology = membership.getTopology();
     var extents = new ArchiveExtents(membership.getRouter(), directory);
-    ArchiveReader reader = new ArchiveReader(runtime, topology, directory, archives, extents);
+    ArchiveReader reader =
+        new ArchiveReader(
+            runtime,
+            topology,
+            directory,
+            archives,
+            extents,
+            new ReplicationControl(membership.getRouter()));
     new ArchiveFallback(directory, reader).registerCalls(api);
     api.register(
         WorkflowServiceGrpc.getListArchivedWorkflowExecutionsMethod(),

@@ -13,7 +13,10 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.ArchivedRun;
@@ -22,14 +25,18 @@ import dev.anabranch.server.archive.BatchIndex;
 import dev.anabranch.server.archive.BatchLog;
 import dev.anabranch.server.archive.Manifest;
 import dev.anabranch.server.archive.PartitionArchive;
+import dev.anabranch.server.multisite.replication.ReplicationControl;
+import dev.anabranch.server.multisite.replication.Watermarks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.objectstore.ByteSources;
 import dev.anabranch.server.partition.store.WorkflowKey;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Finds archived runs for clients, within bounds of memory and time. Thread-safe. */
 final class ArchiveReader {
@@ -37,6 +44,7 @@ final class ArchiveReader {
   private static final long BYTES_PER_SEARCH = 8 << 20;
   private static final int MAX_WAITING_READ_COUNT = 512;
   private static final int MAX_CACHED_SCAN_COUNT = 1024;
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeRuntime runtime;
   private final Topology topology;
@@ -44,6 +52,7 @@ final class ArchiveReader {
   private final Archives archives;
   private final MemoryBudget budget = new MemoryBudget(MAX_RESERVED_BYTES);
   private final ArchiveExtents extents;
+  private final ReplicationControl replication;
   // A scan outlives the call that began it, so a retry can read a run whose scan exceeds a
   // deadline.
   private final Cache<ScanKey, CompletableFuture<ArchivedRun>> scans =
@@ -58,12 +67,17 @@ final class ArchiveReader {
   /** An entry of the manifest of {@code batch}. */
   record Location(BatchLog.Batch batch, Manifest.Run run) {}
 
+  /** {@code laterDamage} is the error of a later batch whose runs are unknown. */
+  private record SearchResult(Optional<Location> location, @Nullable ApiException laterDamage) {}
+
   ArchiveReader(
       NodeRuntime runtime,
       Topology topology,
       NamespaceDirectory directory,
       Archives archives,
-      ArchiveExtents extents) {
+      ArchiveExtents extents,
+      ReplicationControl replication) {
+    this.replication = replication;
     this.extents = extents;
     this.runtime = runtime;
     this.topology = topology;
@@ -129,7 +143,8 @@ final class ArchiveReader {
                     candidates ->
                         archive.runTask(
                             (log, index) ->
-                                findRun(log, index, candidates.batchNumbers(), workflowId, runId)));
+                                findRun(log, index, candidates.batchNumbers(), workflowId, runId)))
+                .thenCompose(result -> requireCurrentVersion(archive, result));
     return limitTime(
         context,
         runWithMemory(context, BYTES_PER_SEARCH, search)
@@ -215,11 +230,44 @@ final class ArchiveReader {
   }
 
   /**
-   * An earlier copy can be another version, so it does not replace one in a damaged batch. A
-   * damaged batch without a shard can have any run, and is an error unless another batch has this
-   * one.
+   * A damaged batch without a shard can have any run. An earlier copy is then served only if this
+   * deployment's history has its close, because a restore can have closed the run again.
    */
-  private static Optional<Location> findRun(
+  private CompletableFuture<Optional<Location>> requireCurrentVersion(
+      PartitionArchive archive, SearchResult result) {
+    ApiException damage = result.laterDamage();
+    if (damage == null) {
+      return completedFuture(result.location());
+    }
+    Location location = result.location().orElseThrow(() -> damage);
+    TransitionId closeId = location.batch().manifest().getCloseId(location.run());
+    return replication
+        .getStatus(
+            topology.getLocalNode().site(),
+            archive.getPartitionIndex(),
+            archive.getAddress().namespaceId(),
+            STATUS_TIMEOUT)
+        .thenApply(
+            status -> {
+              if (!isOutsideLagWindows(status, closeId)) {
+                throw damage;
+              }
+              return result.location();
+            });
+  }
+
+  /** Returns whether the partition has stored {@code id}, and every later version began with it. */
+  private static boolean isOutsideLagWindows(PartitionStatus status, TransitionId id) {
+    List<LogStatus> logs = status.getLogsList();
+    return Watermarks.contains(logs.stream().map(LogStatus::getWatermark).toList(), id)
+        && logs.stream()
+            .filter(log -> log.getWatermark().getFailoverVersion() > id.getFailoverVersion())
+            .filter(LogStatus::hasActivation)
+            .allMatch(log -> Watermarks.contains(log.getActivation().getWatermarksList(), id));
+  }
+
+  /** An earlier copy can be another version, so it does not replace one in a damaged batch. */
+  private static SearchResult findRun(
       BatchLog log, BatchIndex index, List<Long> batchNumbers, String workflowId, String runId) {
     ApiException damage = null;
     for (long number : batchNumbers.reversed()) {
@@ -227,7 +275,7 @@ final class ArchiveReader {
         BatchLog.Batch batch = log.readBatch(number);
         for (Manifest.Run run : batch.manifest().runs()) {
           if (run.runId().equals(runId) && run.workflowId().equals(workflowId)) {
-            return Optional.of(new Location(batch, run));
+            return new SearchResult(Optional.of(new Location(batch, run)), damage);
           }
         }
       } catch (ApiException failure) {
@@ -238,9 +286,6 @@ final class ArchiveReader {
         damage = failure;
       }
     }
-    if (damage != null) {
-      throw damage;
-    }
-    return Optional.empty();
+    return new SearchResult(Optional.empty(), damage);
   }
 }

@@ -137,17 +137,21 @@ final class ArchiveFollower {
     }
   }
 
-  /** After the first round, an unchanged log costs no listing. */
+  /**
+   * After the first round, an unchanged log costs no listing. The number of a lost batch is never
+   * used again, because readers of the feed have passed it.
+   */
   private CompletableFuture<Long> findEndNumber() {
     long knownCount = endNumber;
     boolean needsListing = !hasListedLog;
     return runTask(
-        (log, _) -> {
+        (log, index) -> {
           boolean isUnchanged =
               !needsListing
                   && !log.hasBatch(knownCount)
+                  && !index.hasBatchShard(knownCount)
                   && (knownCount == 0 || log.hasBatch(knownCount - 1));
-          long number = isUnchanged ? knownCount : log.countBatches(knownCount);
+          long number = isUnchanged ? knownCount : index.countBatches(knownCount);
           log.requirePredecessor(number);
           return number;
         });
