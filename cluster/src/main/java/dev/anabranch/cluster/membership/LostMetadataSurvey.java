@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether no member has a replica of the site metadata group, and whether this node is
@@ -56,8 +57,11 @@ final class LostMetadataSurvey {
       return;
     }
     List<NodeId> nodes = view.getNodes(view.getLocalNode().site());
+    // A node that has joined since the local state knows of later members, and of later voters.
+    List<NodeId> polledNodes =
+        Stream.concat(nodes.stream(), view.getContactNodes().stream()).distinct().toList();
     Futures.handleSuccess(
-        Futures.collectAll(nodes.stream().map(this::pollMember).toList()),
+        Futures.collectAll(polledNodes.stream().map(this::pollMember).toList()),
         answers -> loop.execute(() -> finishRound(nodes, answers, createGroup)));
   }
 
@@ -68,12 +72,13 @@ final class LostMetadataSurvey {
         .exceptionally(_ -> DescribeSiteResponse.getDefaultInstance());
   }
 
+  /** {@code answers} begins with those of the members, {@code nodes}. */
   private void finishRound(
       List<NodeId> nodes, List<DescribeSiteResponse> answers, Runnable createGroup) {
     if (!acceptsLoss.getAsBoolean()) {
       return;
     }
-    boolean isLost = answers.stream().allMatch(this::lacksReplica);
+    boolean isLost = answers.stream().limit(nodes.size()).allMatch(this::lacksReplica);
     int localIndex = nodes.indexOf(view.getLocalNode());
     boolean isCreator =
         localIndex >= 0
@@ -84,7 +89,9 @@ final class LostMetadataSurvey {
     boolean hasNamespaces = view.getSites().size() > 1 || hasDirectoryCopy.getAsBoolean();
     confirmedRoundCount = isLost && isCreator && hasNamespaces ? confirmedRoundCount + 1 : 0;
     for (DescribeSiteResponse answer : answers) {
-      if (isLost && answer.getState().getVersion() > view.getState().getVersion()) {
+      if (isLost
+          && isOfSameFounding(answer)
+          && answer.getState().getVersion() > view.getState().getVersion()) {
         // It can list further members.
         stateConsumer.accept(answer.getState());
         confirmedRoundCount = 0;
@@ -98,9 +105,12 @@ final class LostMetadataSurvey {
   }
 
   private boolean lacksReplica(DescribeSiteResponse answer) {
+    return isOfSameFounding(answer) && answer.getLacksMetadataReplica();
+  }
+
+  private boolean isOfSameFounding(DescribeSiteResponse answer) {
     return answer.getFormed()
         && !answer.getState().getFounding()
-        && answer.getState().getFoundingId() == view.getState().getFoundingId()
-        && answer.getLacksMetadataReplica();
+        && answer.getState().getFoundingId() == view.getState().getFoundingId();
   }
 }

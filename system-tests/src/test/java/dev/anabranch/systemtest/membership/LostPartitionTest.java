@@ -196,6 +196,35 @@ final class LostPartitionTest {
     finishWorkflows();
   }
 
+  /** The wiped node's configuration lists east-4, which has an old copy, and not east-5. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500, 1000, 2000, 3000, 4000})
+  void createsMetadataOfTheOnlySiteFromTheCopyOfAnAddedNode(int syncMillis) {
+    ScenarioOptions options = SIX_NODES.withSites(List.of("east")).withNodesPerSite(4);
+    startScenario(options, "east");
+    List<SimulatedNode> lostNodes = listNodes(GroupId.SITE_METADATA::equals);
+    List<SimulatedNode> outdatedNodes =
+        site.getNodes().stream().filter(node -> !lostNodes.contains(node)).toList();
+    scenario.waitUntil("the added node", site.addNode()::isReady);
+    outdatedNodes.forEach(node -> node.getMachine().killProcess());
+    scenario.createNamespace("later", "east", options.settings());
+    scenario.runFor(Duration.ofSeconds(5));
+    wipeNodes(lostNodes);
+    scenario.expectLossOfGlobalLog();
+
+    site.expectSecondFounding();
+    SimulatedNode creator = lostNodes.getFirst();
+    site.startNodes();
+    creator.getMachine().killProcess();
+    creator.getMachine().getDisk().setSyncLatency(Duration.ofMillis(syncMillis));
+    creator.startAcceptingDataLoss();
+    scenario.runFor(WAIT_TIME.multipliedBy(3));
+    scenario.healFaults();
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(scenario.createClient("east", "later").describeNamespace().hasNamespace()).isTrue();
+  }
+
   @Test
   void createsNoMetadataOfTheOnlySiteWithoutACopyOfTheNamespaces() {
     startScenario(SIX_NODES.withSites(List.of("east")), "east");
