@@ -165,7 +165,7 @@ final class ReplicaCluster {
   void verifyConvergence() {
     waitUntilCaughtUp();
     ledgers.values().forEach(ledger -> ledger.setWriting(false));
-    getScheduler().runFor(Duration.ofSeconds(3));
+    runAfterLastCommit(Duration.ofSeconds(3));
     for (Ledger ledger : getLedgers()) {
       GroupId group = ledger.getGroup();
       for (NodeId voter : findStatus(ledger.getLastWriter(), group).orElseThrow().voters()) {
@@ -177,6 +177,25 @@ final class ReplicaCluster {
       }
       ledger.setWriting(true);
     }
+  }
+
+  /**
+   * Runs until {@code duration} after the start of the half second with the last commit. A slow
+   * sync that began before its repair can delay that commit, which a follower applies up to 2 s
+   * later.
+   */
+  private void runAfterLastCommit(Duration duration) {
+    Duration step = Duration.ofMillis(500);
+    Duration remaining = duration;
+    while (remaining.isPositive()) {
+      long committedCount = countCommittedWrites();
+      getScheduler().runFor(step);
+      remaining = (countCommittedWrites() == committedCount ? remaining : duration).minus(step);
+    }
+  }
+
+  private long countCommittedWrites() {
+    return ledgers.values().stream().mapToLong(Ledger::getCommittedSequence).sum();
   }
 
   private boolean isCaughtUp(Ledger ledger) {
