@@ -120,6 +120,20 @@ class UnknownWorkflowTest extends PaymentFixture {
   }
 
   @Test
+  void retentionReturnsToAWorkflowThatANewStartHasMadeKnown() {
+    startReplicatedWithWorker();
+    strandStart();
+    scenario.runFor(RETENTION.multipliedBy(2));
+
+    String newRunId = central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(Duration.ofMinutes(11));
+
+    assertThat(central.getClient().listRuns())
+        .map(run -> run.getExecution().getRunId())
+        .containsExactly(newRunId);
+  }
+
+  @Test
   void lostChildStartOfAnEarlierTailSparesTheStrandedStart() {
     startReplicated(AWAIT_RELEASE);
     NetworkFault firstHold = east.holdReplication();

@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.namespace.RetentionPeriods;
 import dev.anabranch.server.partition.UnknownWorkflows;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -46,6 +48,7 @@ final class RunExpiry implements RowSweep.RowHandler {
   }
 
   void handleStateChange(StateChange change, KeyValueWriter writer) {
+    revisitIfKnown(change);
     for (StateChange.RunChange runChange : change.runChanges()) {
       RunRow oldRow = RunRow.findClosedRow(change.key(), runChange.before());
       RunRow newRow = RunRow.findClosedRow(change.key(), runChange.after());
@@ -57,6 +60,24 @@ final class RunExpiry implements RowSweep.RowHandler {
         sweep.addRow(change.key().namespaceId(), newRow.buildKey());
         archiver.handleRowChange(newRow, /* isAdded= */ true);
       }
+    }
+  }
+
+  /**
+   * A new run, or a transition of a later version, makes a workflow known while the lag window is
+   * still open.
+   */
+  private void revisitIfKnown(StateChange change) {
+    String namespaceId = change.key().namespaceId();
+    Deferral deferral = deferralsByNamespaceId.get(namespaceId);
+    WorkflowState before = change.before();
+    if (deferral != null
+        && before.hasTipId()
+        && !Runs.isOpen(before.getRun())
+        && (Runs.isOpen(change.after().getRun())
+            || change.after().getTipId().getFailoverVersion()
+                > before.getTipId().getFailoverVersion())) {
+      sweep.revisitRow(namespaceId, deferral.firstRow().buildKey());
     }
   }
 
