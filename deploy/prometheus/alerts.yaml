@@ -16,6 +16,14 @@ groups:
           runbook: docs/slow-nodes.md#return
           summary: "{{ $labels.instance }} was evicted for its slow {{ $labels.resource }}"
           description: "It returns by itself once it is as fast as its peers. Otherwise repair it, or run `anabranch node remove`."
+      - alert: AnabranchClockWrong
+        expr: abs(anabranch_clock_correction_seconds) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          runbook: docs/retention.md#clocks
+          summary: "The wall clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}"
+          description: "The node uses the other clocks' median. Fix its time synchronization, because a second wrong clock can delete runs early."
       - alert: AnabranchFailover
         expr: time() - max(anabranch_failover_last_timestamp_seconds) < 900
         labels: {severity: warning}

@@ -49,7 +49,16 @@ public final class CorrectedClock implements NodeClock {
 
   @Override
   public long getWallClockMillis() {
+    return correctTime(machineClock.getWallClockMillis());
+  }
+
+  /** Returns what is added to the machine's wall clock. It is 0 within the tolerance. */
+  public long getCorrectionMillis() {
     long localMillis = machineClock.getWallClockMillis();
+    return correctTime(localMillis) - localMillis;
+  }
+
+  private long correctTime(long localMillis) {
     OffsetRange current = range;
     if (current == null) {
       return localMillis;

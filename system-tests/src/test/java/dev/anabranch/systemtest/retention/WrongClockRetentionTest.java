@@ -2,14 +2,20 @@ package dev.anabranch.systemtest.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.environment.VirtualClock;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
 import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.systemtest.fixture.MethodIds;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +105,47 @@ class WrongClockRetentionTest {
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(east.getClient().listRuns()).hasSize(8);
+  }
+
+  /** The first readings of the other clocks are lost, so an election precedes the comparison. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void gracePeriodDoesNotBeginOnAClockThatIsBehindAtItsStart(int wrongIndex) {
+    Scenario scenario = startScenario(1, 3);
+    SimulatedSite east = scenario.getSite("east");
+    closeWorkflow(east.getClient(), "shipment");
+    SimulatedNode wrongNode = east.getNodes().get(wrongIndex);
+    wrongNode.getMachine().getClock().shiftWallClock(CLOCK_ERROR.negated());
+    ByteString methodId = MethodIds.encodeMethodId("clock.read");
+    NetworkFault loss =
+        scenario
+            .getNetwork()
+            .dropMatchingFrames(_ -> true, frame -> frame.substring(1).startsWith(methodId));
+    east.killNodes();
+    east.startNodes();
+    scenario.waitUntil(
+        "a leader of the global group",
+        () -> east.getNodes().stream().anyMatch(WrongClockRetentionTest::knowsGlobalLeader));
+    loss.heal();
+
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getUpdateNamespaceMethod(),
+            UpdateNamespaceRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setSettings(SettingsUpdate.newBuilder().setRetention(Durations.fromSeconds(1)))
+                .build());
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(east.getClient().listRuns()).hasSize(1);
+  }
+
+  private static boolean knowsGlobalLeader(SimulatedNode node) {
+    return node.findNode() != null
+        && node.findNode().getReplicaHost().getStatuses().stream()
+            .anyMatch(
+                status ->
+                    status.group().equals(GroupId.GLOBAL_METADATA) && status.leader() != null);
   }
 
   @Test

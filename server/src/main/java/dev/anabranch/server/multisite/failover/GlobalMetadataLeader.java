@@ -76,7 +76,13 @@ final class GlobalMetadataLeader implements GroupLeader {
         .hostService(
             GroupKind.GLOBAL_METADATA,
             session ->
-                DirectoryRecovery.loadStore(context, session, copies.getStoredCopy())
+                context
+                    .runtime()
+                    .getClock()
+                    .awaitComparison(context.runtime().getControlLoop())
+                    .thenComposeAsync(
+                        _ -> DirectoryRecovery.loadStore(context, session, copies.getStoredCopy()),
+                        session.getLoop())
                     .thenApply(
                         store -> {
                           GlobalMetadataLeader leader =

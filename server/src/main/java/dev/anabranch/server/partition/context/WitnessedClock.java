@@ -13,6 +13,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
+import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the wall clocks of other nodes, the witnesses. Their median with this node's clock is the
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * local site count only until one of those has answered, or if there is no other site.
  */
 public final class WitnessedClock {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessedClock.class);
   private static final PeerMethod<Empty, Int64Value> READ_CLOCK =
       new PeerMethod<>("clock.read", TrafficClass.DATA, Empty.parser(), Int64Value.parser());
 
@@ -55,13 +59,14 @@ public final class WitnessedClock {
   private final long startBootMillis;
   private final long startOffsetMillis;
 
-  /** Selects each site's witnesses. It and the next four fields are confined to {@code loop}. */
+  /** Selects each site's witnesses. It and the next five fields are confined to {@code loop}. */
   private final Map<String, Integer> failureCountsBySite = new HashMap<>();
 
   private long nextPollBootMillis = Long.MIN_VALUE;
   private long polledOffsetMillis;
   private boolean hasRemoteAnswer;
   private boolean hasMajority;
+  private boolean isCorrecting;
 
   private volatile @Nullable Long maxOffsetMillis;
 
@@ -76,6 +81,9 @@ public final class WitnessedClock {
     this.transport = transport;
     this.startBootMillis = clock.getBootTimeMillis();
     this.startOffsetMillis = getLocalOffsetMillis();
+    Gauge.builder("anabranch.clock.correction", () -> clock.getCorrectionMillis() / 1000.0)
+        .baseUnit("seconds")
+        .register(runtime.getMeterRegistry());
     transport.register(
         READ_CLOCK,
         (_, _) -> completedFuture(Int64Value.of(clock.getUncorrectedWallClockMillis())));
@@ -107,6 +115,7 @@ public final class WitnessedClock {
             loop.execute(
                 () -> {
                   finishPoll(witnesses, answers.stream().flatMap(Optional::stream).toList());
+                  logCorrection();
                   loop.schedule(CHECK_INTERVAL, this::pollIfDue);
                 }));
   }
@@ -169,6 +178,19 @@ public final class WitnessedClock {
     }
     boolean isUrgent = !clock.isCompared() || (!hasMajority && !isOnlySite && !hasWaited);
     nextPollBootMillis = isUrgent ? nowMillis : nowMillis + POLL_INTERVAL.toMillis();
+  }
+
+  private void logCorrection() {
+    long correctionMillis = clock.getCorrectionMillis();
+    if (correctionMillis != 0 && !isCorrecting) {
+      LOGGER.warn(
+          "The wall clock of this machine is {} ms {} the median of the compared clocks, which this node uses instead. Check the machine's time synchronization",
+          Math.abs(correctionMillis),
+          correctionMillis > 0 ? "behind" : "ahead of");
+    } else if (correctionMillis == 0 && isCorrecting) {
+      LOGGER.info("The wall clock of this machine agrees with the compared clocks again");
+    }
+    isCorrecting = correctionMillis != 0;
   }
 
   /**
