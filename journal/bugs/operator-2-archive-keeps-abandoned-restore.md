@@ -18,3 +18,12 @@ Once a row is marked, the follower skips no batch by its close times, because th
 **Why the simulator and `check` missed it.** Neither combines restores with an archive. The random runs still do not.
 
 The loss of the newest copy has [its own entry](lost-batch-exposes-another-version.md).
+
+## A run that had expired before the newer backup
+
+A second tester (a model) showed on real processes that this fix needs the run on the nodes. A run that was open in the older backup, and had expired before the newer one, kept the abandoned close.
+
+- **Fix.** A read no longer takes the last copy. If the copies have different closing transitions, `RunCopies` prefers the one that the partition's logs contain. A run that only an abandoned history has stays readable.
+- **Test.** `ArchiveLossTest.runThatExpiredBeforeTheNewerBackupKeepsItsCloseAfterAnAbandonedRestore` failed before.
+- **Cost.** A read fetches the manifest of every copy, and makes one call within the site if they differ.
+- **Open.** The feed still ends with the abandoned close (`feedEndsWithTheCloseOfTheNewerBackupAfterAnAbandonedRestore` is expected to fail). The next step is that the active site appends the right copy again.

@@ -7,3 +7,8 @@
 - **Test.** `ShorterRetentionTest.correctionFailsUntilTheOnlySiteOfTheNamespaceHasIt`.
 - **Why the simulator missed it.** Its random runs change no settings, and replicate every namespace.
 - **Cost.** A change of the retention fails while a partition of that site has no leader, although the setting is saved.
+
+## The archive's URL had the same fault
+
+A tester (a model) set `--archive` while the namespace's only site was isolated. The command exited with 0, and retention deleted 10 of 10 runs without a copy. `SettingsEnforcer` applied the barrier only for
+the retention, and now does for the URL too. `ArchiveCasesTest.urlIsNotAcknowledgedUntilTheOnlySiteOfTheNamespaceHasIt` failed before. The simulator sets its archive before any fault.

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.partition.store.PartitionTable;
+import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.worker.SimulatedWorker;
 import dev.anabranch.simulator.worker.Step;
 import java.time.Duration;
@@ -17,6 +22,29 @@ class ArchiveCasesTest extends ArchiveFixture {
 
   ArchiveCasesTest() {
     super(OPTIONS);
+  }
+
+  @Test
+  void urlIsNotAcknowledgedUntilTheOnlySiteOfTheNamespaceHasIt() {
+    var creation = CreateNamespaceRequest.newBuilder().setNamespace("local").setActiveSite("west");
+    east.getClient()
+        .call(AdminServiceGrpc.getCreateNamespaceMethod(), creation.addSites("west").build());
+    scenario.createClient("west", "local").awaitActive();
+    var update =
+        UpdateNamespaceRequest.newBuilder()
+            .setNamespace("local")
+            .setSettings(SettingsUpdate.newBuilder().setArchiveUrl(URL))
+            .build();
+    NetworkFault isolation = west.isolate();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    var method = AdminServiceGrpc.getUpdateNamespaceMethod();
+    assertThat(catchApiException(() -> east.getClient().callOnce(method, update)))
+        .hasMessageContaining("site west can still delete");
+
+    isolation.heal();
+    scenario.runFor(Duration.ofSeconds(15));
+    east.getClient().call(method, update);
   }
 
   @Test

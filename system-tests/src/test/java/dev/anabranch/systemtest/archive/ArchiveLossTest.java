@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that loses or replaces objects after their upload. */
 class ArchiveLossTest extends ArchiveFixture {
@@ -197,12 +198,7 @@ class ArchiveLossTest extends ArchiveFixture {
     SimulatedBackup backup = SimulatedBackup.createBackup(east, directory);
     east.getClient().terminateWorkflow(WORKFLOW_ID);
     scenario.runFor(ROUNDS);
-    scenario.expectLossOfConfirmedHistory();
-    scenario.expectLossOfUnsavedHistory();
-    scenario.loseAllSites();
-    backup.restoreSite(east, addArchiveOptions(OPTIONS), /* areAllSitesLost= */ true);
-    scenario.healFaults();
-    east.getClient().awaitActive();
+    restoreAllSites(backup);
     sendSignal(east, "only-after-the-restore");
     east.getClient().terminateWorkflow(WORKFLOW_ID);
     scenario.runFor(ROUNDS);
@@ -250,6 +246,58 @@ class ArchiveLossTest extends ArchiveFixture {
     objectStore.getObjects().put(getBatchUrl(0), batch);
     scenario.runFor(ROUNDS.multipliedBy(2));
     assertThat(readFeed().listRunIds()).hasSize(2);
+  }
+
+  @Test
+  void runThatExpiredBeforeTheNewerBackupKeepsItsCloseAfterAnAbandonedRestore(
+      @TempDir Path directory) throws IOException {
+    List<HistoryEvent> events = abandonRestore(directory);
+
+    String runId = readFeed().listRunIds().getFirst();
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(site.getClient().getHistory(WORKFLOW_ID, runId)).isEqualTo(events);
+    }
+    objectStore.getObjects().remove(getBatchUrl(0));
+    assertDataLoss(west, runId, getBatchUrl(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a run that the nodes still store is archived again after another close",
+      withExceptions = AssertionError.class)
+  void feedEndsWithTheCloseOfTheNewerBackupAfterAnAbandonedRestore(@TempDir Path directory)
+      throws IOException {
+    List<HistoryEvent> events = abandonRestore(directory);
+
+    assertThat(readFeed().runs.getLast().events()).isEqualTo(events);
+  }
+
+  /** Returns the history of a run that the first restore has closed differently. */
+  private List<HistoryEvent> abandonRestore(Path directory) throws IOException {
+    setArchive(URL);
+    String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    SimulatedBackup olderBackup = SimulatedBackup.createBackup(east, directory.resolve("older"));
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    List<HistoryEvent> events = east.getClient().getHistory(WORKFLOW_ID, runId);
+    scenario.runFor(ROUNDS);
+    awaitExpiry();
+    SimulatedBackup newerBackup = SimulatedBackup.createBackup(east, directory.resolve("newer"));
+    restoreAllSites(olderBackup);
+    sendSignal(east, "only-in-the-first-restore");
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.runFor(ROUNDS);
+    restoreAllSites(newerBackup);
+    scenario.runFor(ROUNDS.multipliedBy(3));
+    return events;
+  }
+
+  private void restoreAllSites(SimulatedBackup backup) throws IOException {
+    scenario.expectLossOfConfirmedHistory();
+    scenario.expectLossOfUnsavedHistory();
+    scenario.loseAllSites();
+    backup.restoreSite(east, addArchiveOptions(OPTIONS), /* areAllSitesLost= */ true);
+    scenario.healFaults();
+    east.getClient().awaitActive();
   }
 
   private void removeBatchAndShard(long number) {

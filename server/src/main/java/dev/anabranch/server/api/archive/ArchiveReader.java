@@ -15,18 +15,14 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.replication.LogStatus;
-import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.ArchivedRun;
 import dev.anabranch.server.archive.Archives;
-import dev.anabranch.server.archive.BatchIndex;
 import dev.anabranch.server.archive.BatchLog;
 import dev.anabranch.server.archive.Manifest;
 import dev.anabranch.server.archive.PartitionArchive;
 import dev.anabranch.server.multisite.replication.ReplicationControl;
-import dev.anabranch.server.multisite.replication.Watermarks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.objectstore.ByteSources;
 import dev.anabranch.server.partition.store.WorkflowKey;
@@ -36,7 +32,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Finds archived runs for clients, within bounds of memory and time. Thread-safe. */
 final class ArchiveReader {
@@ -65,10 +60,15 @@ final class ArchiveReader {
   record RunPart(ArchivedRun.Segment segment, List<ByteString> fields, boolean isLast) {}
 
   /** An entry of the manifest of {@code batch}. */
-  record Location(BatchLog.Batch batch, Manifest.Run run) {}
+  record Location(BatchLog.Batch batch, Manifest.Run run) {
+    TransitionId getCloseId() {
+      return batch.manifest().getCloseId(run);
+    }
 
-  /** {@code laterDamage} is the error of a later batch whose runs are unknown. */
-  private record SearchResult(Optional<Location> location, @Nullable ApiException laterDamage) {}
+    boolean hasSameClose(Location other) {
+      return getCloseId().equals(other.getCloseId());
+    }
+  }
 
   ArchiveReader(
       NodeRuntime runtime,
@@ -128,7 +128,7 @@ final class ArchiveReader {
         .thenCompose(knownCount -> archive.findCandidates(workflowId, runId, knownCount));
   }
 
-  /** Reads the segment that {@code selector} chooses of the newest copy of a run. */
+  /** Reads the segment that {@code selector} chooses of the preferred copy of a run. */
   CompletableFuture<Optional<RunPart>> readRun(
       NamespaceRecord namespace,
       String workflowId,
@@ -143,8 +143,9 @@ final class ArchiveReader {
                     candidates ->
                         archive.runTask(
                             (log, index) ->
-                                findRun(log, index, candidates.batchNumbers(), workflowId, runId)))
-                .thenCompose(result -> requireCurrentVersion(archive, result));
+                                RunCopies.readCopies(
+                                    log, index, candidates.batchNumbers(), workflowId, runId)))
+                .thenCompose(copies -> selectCopy(archive, copies));
     return limitTime(
         context,
         runWithMemory(context, BYTES_PER_SEARCH, search)
@@ -229,63 +230,17 @@ final class ArchiveReader {
     return context.runWithReservation(budget.reserveBytes(byteCount), operation);
   }
 
-  /**
-   * A damaged batch without a shard can have any run. An earlier copy is then served only if this
-   * deployment's history has its close, because a restore can have closed the run again.
-   */
-  private CompletableFuture<Optional<Location>> requireCurrentVersion(
-      PartitionArchive archive, SearchResult result) {
-    ApiException damage = result.laterDamage();
-    if (damage == null) {
-      return completedFuture(result.location());
+  private CompletableFuture<Optional<Location>> selectCopy(
+      PartitionArchive archive, RunCopies copies) {
+    if (!copies.isAmbiguous()) {
+      return completedFuture(copies.findNewestCopy());
     }
-    Location location = result.location().orElseThrow(() -> damage);
-    TransitionId closeId = location.batch().manifest().getCloseId(location.run());
     return replication
         .getStatus(
             topology.getLocalNode().site(),
             archive.getPartitionIndex(),
             archive.getAddress().namespaceId(),
             STATUS_TIMEOUT)
-        .thenApply(
-            status -> {
-              if (!isOutsideLagWindows(status, closeId)) {
-                throw damage;
-              }
-              return result.location();
-            });
-  }
-
-  /** Returns whether the partition has stored {@code id}, and every later version began with it. */
-  private static boolean isOutsideLagWindows(PartitionStatus status, TransitionId id) {
-    List<LogStatus> logs = status.getLogsList();
-    return Watermarks.contains(logs.stream().map(LogStatus::getWatermark).toList(), id)
-        && logs.stream()
-            .filter(log -> log.getWatermark().getFailoverVersion() > id.getFailoverVersion())
-            .filter(LogStatus::hasActivation)
-            .allMatch(log -> Watermarks.contains(log.getActivation().getWatermarksList(), id));
-  }
-
-  /** An earlier copy can be another version, so it does not replace one in a damaged batch. */
-  private static SearchResult findRun(
-      BatchLog log, BatchIndex index, List<Long> batchNumbers, String workflowId, String runId) {
-    ApiException damage = null;
-    for (long number : batchNumbers.reversed()) {
-      try {
-        BatchLog.Batch batch = log.readBatch(number);
-        for (Manifest.Run run : batch.manifest().runs()) {
-          if (run.runId().equals(runId) && run.workflowId().equals(workflowId)) {
-            return new SearchResult(Optional.of(new Location(batch, run)), damage);
-          }
-        }
-      } catch (ApiException failure) {
-        if (!BatchLog.isDamage(failure)
-            || index.hasStoredKey(number, BatchIndex.hashKey(workflowId, runId))) {
-          throw failure;
-        }
-        damage = failure;
-      }
-    }
-    return new SearchResult(Optional.empty(), damage);
+        .thenApply(status -> Optional.of(copies.selectCopy(status)));
   }
 }

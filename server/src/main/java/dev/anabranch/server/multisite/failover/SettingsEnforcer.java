@@ -28,8 +28,8 @@ record SettingsEnforcer(
     SettingsUpdate settings = command.getSettings();
     NamespaceRecord namespace = directory.findById(command.getNamespaceId());
     boolean changesDurability = settings.hasDurability() || settings.hasMultiSiteActivityTypes();
-    if (namespace == null
-        || !(settings.hasRetention() || (changesDurability && namespace.getReplicated()))) {
+    boolean changesExpiry = settings.hasRetention() || settings.hasArchiveUrl();
+    if (namespace == null || !(changesExpiry || (changesDurability && namespace.getReplicated()))) {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<?> barrier =
@@ -47,7 +47,7 @@ record SettingsEnforcer(
           if (failure != null) {
             throw new ApiException(
                 Code.ABORTED,
-                "The settings are saved, but site %s can still delete runs by the previous retention (%s). Repeat the command."
+                "The settings are saved, but site %s can still delete runs by the previous retention and archive (%s). Repeat the command."
                     .formatted(
                         namespace.getActiveSite(),
                         Futures.requireApiException(failure).getMessage()));
