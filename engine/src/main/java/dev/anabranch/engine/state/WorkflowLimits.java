@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.failure.v1.Failure;
+import java.util.function.UnaryOperator;
 
 /**
  * The size limits of a run. A re-injected input is exempt from them.
@@ -48,12 +49,24 @@ public record WorkflowLimits(
     checkIdLength(fieldName, value);
   }
 
+  /** Returns the workflow ID of {@code value}, which is checked against what the prefix leaves. */
+  public String toCheckedWorkflowId(
+      String fieldName, String value, UnaryOperator<String> prefixer) {
+    checkLength(fieldName, value, maxIdLength - prefixer.apply("").length());
+    checkRequiredId(fieldName, value);
+    return prefixer.apply(value);
+  }
+
   /** Throws {@code INVALID_ARGUMENT} if {@code value} is too long. */
   public void checkIdLength(String fieldName, String value) {
-    if (value.length() > maxIdLength) {
+    checkLength(fieldName, value, maxIdLength);
+  }
+
+  private static void checkLength(String fieldName, String value, int maxLength) {
+    if (value.length() > maxLength) {
       throw Errors.createInvalidArgument(
           "%s length exceeds limit: %d characters, limit %d.",
-          fieldName, value.length(), maxIdLength);
+          fieldName, value.length(), maxLength);
     }
   }
 

@@ -43,8 +43,11 @@ public interface Partition {
 
   LoadQueue getLoadQueue();
 
-  /** Accounts for {@code run} while a query holds it, or throws {@code RESOURCE_EXHAUSTED}. */
-  MemoryBudget.Reservation chargeQueriedRun(RunState run);
+  /**
+   * Accounts for {@code run} while a query holds it, or throws {@code RESOURCE_EXHAUSTED}. Returns
+   * the task that releases it.
+   */
+  Runnable chargeQueriedRun(WorkflowKey key, RunState run);
 
   StepMetrics getStepMetrics();
 

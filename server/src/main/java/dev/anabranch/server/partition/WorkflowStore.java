@@ -3,7 +3,6 @@ package dev.anabranch.server.partition;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
-import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.cache.HeadWriter;
@@ -180,13 +179,8 @@ public final class WorkflowStore implements Partition {
   }
 
   @Override
-  public MemoryBudget.Reservation chargeQueriedRun(RunState run) {
-    MemoryBudget budget = context.getQueryBudget();
-    Errors.requireBelowLimit(
-        "bytes of runs with unanswered queries on this node",
-        budget.getReservedBytes(),
-        context.getMaxQueriedBytes());
-    return budget.chargeBytes(run.getSerializedSize());
+  public Runnable chargeQueriedRun(WorkflowKey key, RunState run) {
+    return context.getQueriedBytes().reserveAmount(key.namespaceId(), run.getSerializedSize());
   }
 
   @Override

@@ -5,11 +5,12 @@ import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.namespace.NamespaceShares;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
-import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,10 @@ final class WorkflowWaiters {
   private final LeaderSession session;
   private final Function<WorkflowKey, CompletableFuture<WorkflowSnapshot>> workflowReader;
   private final Multimap<WorkflowKey, Waiter> waiters = LinkedHashMultimap.create();
+  private final NamespaceShares waiterCounts =
+      new NamespaceShares(
+          "open long polls of this namespace in this partition",
+          NamespaceShares.toCapacity(MAX_WAITER_COUNT));
 
   private static final class Waiter {
     final Predicate<WorkflowSnapshot> condition;
@@ -58,13 +63,13 @@ final class WorkflowWaiters {
   /** Offers {@code condition} the present state of {@code entry} and each later one. */
   CompletableFuture<WorkflowSnapshot> addWaiter(
       WorkflowEntry entry, Predicate<WorkflowSnapshot> condition, Duration timeout) {
-    if (waiters.size() >= MAX_WAITER_COUNT) {
-      return CompletableFuture.failedFuture(
-          Failures.createOverloadError(
-              ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT,
-              "The partition has " + waiters.size() + " open long polls."));
-    }
     WorkflowKey key = entry.getKey();
+    Runnable release;
+    try {
+      release = waiterCounts.reserveAmount(key.namespaceId(), 1);
+    } catch (ApiException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
     WorkflowSnapshot snapshot = entry.createSnapshot();
     Waiter waiter = new Waiter(condition);
     CompletableFuture<Void> confirmation = session.confirmLeadership();
@@ -75,6 +80,7 @@ final class WorkflowWaiters {
         (_, _) -> {
           waiters.remove(key, waiter);
           expiry.cancel();
+          release.run();
         });
     waiter.offerSnapshot(snapshot, entry.isLarge());
     // The first snapshot can be uncommitted, so no result leaves before the confirmation.

@@ -164,7 +164,8 @@ public final class BatchCalls {
   }
 
   private WorkflowKey resolveBatch(String namespace, String jobId) {
-    WorkflowLimits.DEFAULTS.checkRequiredId("JobId", jobId);
-    return router.resolveWorkflow(namespace, JobType.BATCH.getWorkflowId(jobId));
+    return router.resolveWorkflow(
+        namespace,
+        WorkflowLimits.DEFAULTS.toCheckedWorkflowId("JobId", jobId, JobType.BATCH::getWorkflowId));
   }
 }

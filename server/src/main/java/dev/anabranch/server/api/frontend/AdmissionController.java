@@ -1,5 +1,7 @@
 package dev.anabranch.server.api.frontend;
 
+import static dev.anabranch.server.namespace.NamespaceShares.toCapacity;
+
 import com.google.common.collect.Comparators;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
@@ -8,6 +10,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.workflow.WorkflowMethod;
+import dev.anabranch.server.namespace.NamespaceShares;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 
 /**
@@ -33,6 +35,12 @@ final class AdmissionController {
   static final long MAX_REQUEST_BYTES = 64 << 20;
   static final long MAX_LONG_POLL_BYTES = 32 << 20;
 
+  private static final String BYTES_DESCRIPTION =
+      "bytes of requests in progress in this namespace on this node";
+
+  /** The heap of a wait's call, and of its waiter if this node also leads its partition. */
+  private static final int BYTES_PER_LONG_POLL = 4 << 10;
+
   private static final int MAX_WITHHELD_REQUEST_BYTES = 8 << 10;
 
   /** Workflows share counters by hash, which bounds the memory and needs no removal. */
@@ -41,14 +49,20 @@ final class AdmissionController {
   private final NodeClock clock;
   private final OverloadDetector overloadDetector;
   private final AtomicInteger callCount = new AtomicInteger();
-  private final AtomicInteger longPollCount = new AtomicInteger();
-  private final AtomicLong longPollBytes = new AtomicLong();
-  private final AtomicLong requestBytes = new AtomicLong();
+  private final NamespaceShares longPollCounts;
+  private final NamespaceShares longPollBytes =
+      new NamespaceShares(BYTES_DESCRIPTION, toCapacity(MAX_LONG_POLL_BYTES));
+  private final NamespaceShares requestBytes =
+      new NamespaceShares(BYTES_DESCRIPTION, toCapacity(MAX_REQUEST_BYTES));
   private final AtomicIntegerArray workflowCallCounts =
       new AtomicIntegerArray(WORKFLOW_COUNTER_COUNT);
   private final Map<String, NamespaceLimits> limitsByNamespace = new ConcurrentHashMap<>();
 
-  AdmissionController(NodeClock clock, OverloadDetector overloadDetector) {
+  AdmissionController(NodeClock clock, long heapBytes, OverloadDetector overloadDetector) {
+    this.longPollCounts =
+        new NamespaceShares(
+            "history, update and query waits of this namespace on this node",
+            toCapacity(Math.min(MAX_LONG_POLL_COUNT, heapBytes / 4 / BYTES_PER_LONG_POLL)));
     this.clock = clock;
     this.overloadDetector = overloadDetector;
   }
@@ -70,11 +84,11 @@ final class AdmissionController {
     CallPriority priority = CallPriority.forMethod(method);
     NamespaceLimits limits =
         limitsByNamespace.computeIfAbsent(namespace.getId(), id -> new NamespaceLimits());
-    AtomicLong totalBytes = method.isLongPoll() ? longPollBytes : requestBytes;
-    Errors.requireBelowLimit(
-        "bytes of requests in progress on this node",
-        totalBytes.get(),
-        method.isLongPoll() ? MAX_LONG_POLL_BYTES : priority.getShare(MAX_REQUEST_BYTES));
+    NamespaceShares.Account heldBytes =
+        (method.isLongPoll() ? longPollBytes : requestBytes).getAccount(namespace.getId());
+    heldBytes.requireCapacity(
+        toCapacity(
+            method.isLongPoll() ? MAX_LONG_POLL_BYTES : priority.getShare(MAX_REQUEST_BYTES)));
     if (priority == CallPriority.START) {
       overloadDetector.checkStart(key, expectedQueues);
     }
@@ -83,8 +97,7 @@ final class AdmissionController {
     }
     int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);
     if (method.isLongPoll()) {
-      Errors.requireBelowLimit(
-          "history, update and query waits on this node", longPollCount.get(), MAX_LONG_POLL_COUNT);
+      longPollCounts.getAccount(namespace.getId()).requireCapacity();
     } else {
       checkCapacity(priority, limits, workflowIndex);
     }
@@ -93,9 +106,9 @@ final class AdmissionController {
     }
     IntConsumer addCalls =
         count -> {
-          totalBytes.addAndGet((long) count * requestSize);
+          heldBytes.addAmount((long) count * requestSize);
           if (method.isLongPoll()) {
-            longPollCount.addAndGet(count);
+            longPollCounts.getAccount(namespace.getId()).addAmount(count);
           } else {
             callCount.addAndGet(count);
             limits.getCallCount().addAndGet(count);

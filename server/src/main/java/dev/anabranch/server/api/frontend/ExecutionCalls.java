@@ -109,7 +109,7 @@ final class ExecutionCalls {
   }
 
   private WorkflowKey resolveKey(String namespace, WorkflowExecution execution) {
-    WorkflowRouter.requireIdLength("RunId", execution.getRunId());
+    WorkflowLimits.DEFAULTS.checkIdLength("RunId", execution.getRunId());
     return router.resolveWorkflow(namespace, execution.getWorkflowId());
   }
 

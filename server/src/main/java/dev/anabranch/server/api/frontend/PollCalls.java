@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.StartedTask;
@@ -91,9 +92,9 @@ final class PollCalls {
       PollWorkflowTaskQueueRequest request, CallContext context, PollRegistrar registrar) {
     String versionId =
         getVersionId(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
-    WorkflowRouter.requireIdLength("WorkerInstanceKey", request.getWorkerInstanceKey());
+    WorkflowLimits.DEFAULTS.checkIdLength("WorkerInstanceKey", request.getWorkerInstanceKey());
     QueueKey queue = resolveQueue(request.getNamespace(), request.getTaskQueue(), false);
-    WorkflowRouter.requireIdLength("NormalName", request.getTaskQueue().getNormalName());
+    WorkflowLimits.DEFAULTS.checkIdLength("NormalName", request.getTaskQueue().getNormalName());
     boolean isSticky = request.getTaskQueue().getKind() == TASK_QUEUE_KIND_STICKY;
     PollRequest poll =
         new PollRequest(
@@ -141,7 +142,7 @@ final class PollCalls {
   }
 
   private CompletableFuture<ByteString> awaitTask(PollRequest request, CallContext context) {
-    WorkflowRouter.requireIdLength("Identity", request.identity());
+    WorkflowLimits.DEFAULTS.checkIdLength("Identity", request.identity());
     if (isRefusingPolls) {
       throw new ApiException(Code.UNAVAILABLE, "This node is shutting down.");
     }
@@ -212,8 +213,8 @@ final class PollCalls {
 
   /** Older SDKs name only the sticky queue, and no types. */
   private void removePoller(QueueKey stickyQueue, ShutdownWorkerRequest request) {
-    WorkflowRouter.requireIdLength("TaskQueue", request.getTaskQueue());
-    WorkflowRouter.requireIdLength("Identity", request.getIdentity());
+    WorkflowLimits.DEFAULTS.checkIdLength("TaskQueue", request.getTaskQueue());
+    WorkflowLimits.DEFAULTS.checkIdLength("Identity", request.getIdentity());
     String name =
         request.getTaskQueue().isEmpty()
             ? matcher.getNormalQueueName(stickyQueue)
@@ -257,7 +258,7 @@ final class PollCalls {
     if (taskQueue.getName().isEmpty()) {
       throw Errors.createInvalidArgument("TaskQueue is not set on request.");
     }
-    WorkflowRouter.requireIdLength("TaskQueue", taskQueue.getName());
+    WorkflowLimits.DEFAULTS.checkIdLength("TaskQueue", taskQueue.getName());
     return new QueueKey(namespaceId, taskQueue.getName(), isActivityQueue);
   }
 

@@ -1,9 +1,12 @@
 package dev.anabranch.server.api.frontend;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
-import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.visibility.ExpensiveQuery;
+import dev.anabranch.server.namespace.NamespaceShares;
 import io.grpc.MethodDescriptor;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +30,17 @@ final class ScanLimiter {
           "(List|Scan|Count)(?!Namespaces|Nodes|Clusters|SearchAttributes|TaskQueue).*"
               + "|DescribeBranches|ReadBranch|RetrySteps");
 
-  private final Map<String, MemoryBudget> budgetsByGroup = new ConcurrentHashMap<>();
+  private record Group(MemoryBudget budget, NamespaceShares callCounts) {
+    Group() {
+      this(
+          new MemoryBudget(MAX_RUNNING_CALL_COUNT * BYTES_PER_CALL),
+          new NamespaceShares(
+              "lists or counts of this namespace in progress on this node",
+              NamespaceShares.toCapacity(MAX_RUNNING_CALL_COUNT + MAX_WAITING_CALL_COUNT)));
+    }
+  }
+
+  private final Map<String, Group> groupsByName = new ConcurrentHashMap<>();
 
   /** Returns {@code handler} itself unless {@code method} is a list, a count or a report. */
   <Q, R> ApiHandler<Q, R> limitCalls(MethodDescriptor<?, ?> method, ApiHandler<Q, R> handler) {
@@ -41,30 +54,43 @@ final class ScanLimiter {
     String group = method.getServiceName() + (methodName.contains("Archived") ? "/Archive" : kind);
     return (request, context) -> {
       Supplier<CompletableFuture<R>> attempt = () -> handler.handleCall(request, context);
+      String namespace = getNamespace(request);
       if (context.isServerCall()) {
         // A client's list of schedules holds its reservation while the server lists their runs.
-        return runInGroup(group + "/Server", context, attempt);
+        return runInGroup(group + "/Server", namespace, context, attempt);
       }
       context.setMustBeCheap(true);
-      return runInGroup(group, context, attempt)
+      return runInGroup(group, namespace, context, attempt)
           .exceptionallyCompose(
               failure -> {
                 if (!ApiException.fromFailure(failure).hasDetail(ExpensiveQuery.class)) {
                   return CompletableFuture.failedFuture(failure);
                 }
                 context.setMustBeCheap(false);
-                return runInGroup(group + "/Expensive", context, attempt);
+                return runInGroup(group + "/Expensive", namespace, context, attempt);
               });
     };
   }
 
   private <R> CompletableFuture<R> runInGroup(
-      String group, CallContext context, Supplier<CompletableFuture<R>> attempt) {
-    MemoryBudget budget =
-        budgetsByGroup.computeIfAbsent(
-            group, _ -> new MemoryBudget(MAX_RUNNING_CALL_COUNT * BYTES_PER_CALL));
-    Errors.requireBelowLimit(
-        "lists or counts that wait on this node", budget.getWaitingCount(), MAX_WAITING_CALL_COUNT);
-    return context.runWithReservation(budget.reserveBytes(BYTES_PER_CALL), attempt);
+      String groupName,
+      String namespace,
+      CallContext context,
+      Supplier<CompletableFuture<R>> attempt) {
+    Group group = groupsByName.computeIfAbsent(groupName, _ -> new Group());
+    Runnable release = group.callCounts().reserveAmount(namespace, 1);
+    CompletableFuture<R> response =
+        context.runWithReservation(group.budget().reserveBytes(BYTES_PER_CALL), attempt);
+    Futures.handleOutcome(response, (_, _) -> release.run());
+    return response;
+  }
+
+  /** Reports on all namespaces, and a job's own scans, which have no request, share one name. */
+  private static <Q> String getNamespace(Q request) {
+    if (!(request instanceof Message message)) {
+      return "";
+    }
+    FieldDescriptor field = message.getDescriptorForType().findFieldByName("namespace");
+    return field == null ? "" : message.getField(field).toString();
   }
 }

@@ -115,6 +115,7 @@ public final class WorkflowRouter {
     this.admission =
         new AdmissionController(
             runtime.getClock(),
+            runtime.getHeapBytes(),
             new OverloadDetector(
                 runtime.getClock(),
                 runtime.getRandom(),
@@ -130,7 +131,7 @@ public final class WorkflowRouter {
     if (workflowId.isEmpty()) {
       throw Errors.createInvalidArgument("WorkflowId is not set on request.");
     }
-    requireIdLength("WorkflowId", workflowId);
+    WorkflowLimits.DEFAULTS.checkIdLength("WorkflowId", workflowId);
     return new WorkflowKey(namespaceId, workflowId);
   }
 
@@ -143,12 +144,8 @@ public final class WorkflowRouter {
       throw Errors.createInvalidArgument(
           "The task token does not belong to namespace %s", namespace);
     }
-    requireIdLength("The task token's workflow ID", workflowId);
+    WorkflowLimits.DEFAULTS.checkIdLength("The task token's workflow ID", workflowId);
     return new WorkflowKey(namespaceId, workflowId);
-  }
-
-  static void requireIdLength(String field, String value) {
-    WorkflowLimits.DEFAULTS.checkIdLength(field, value);
   }
 
   /** Returns {@code requestId} or, if it is empty, a new ID that makes repeated attempts safe. */

@@ -229,7 +229,9 @@ public final class ScheduleCalls {
   }
 
   private WorkflowKey resolveSchedule(String namespace, String scheduleId) {
-    WorkflowLimits.DEFAULTS.checkRequiredId("ScheduleId", scheduleId);
-    return router.resolveWorkflow(namespace, JobType.SCHEDULE.getWorkflowId(scheduleId));
+    return router.resolveWorkflow(
+        namespace,
+        WorkflowLimits.DEFAULTS.toCheckedWorkflowId(
+            "ScheduleId", scheduleId, JobType.SCHEDULE::getWorkflowId));
   }
 }

@@ -152,7 +152,9 @@ public final class StandaloneActivityCalls {
   }
 
   private WorkflowKey resolveKey(String namespace, String activityId) {
-    WorkflowLimits.DEFAULTS.checkRequiredId("ActivityId", activityId);
-    return router.resolveWorkflow(namespace, StandaloneActivityHandler.toWorkflowId(activityId));
+    return router.resolveWorkflow(
+        namespace,
+        WorkflowLimits.DEFAULTS.toCheckedWorkflowId(
+            "ActivityId", activityId, StandaloneActivityHandler::toWorkflowId));
   }
 }

@@ -10,7 +10,6 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
-import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.matching.AnnounceTasksResponse;
@@ -28,6 +27,7 @@ import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.NamespaceShares;
 import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.namespace.TaskQueueLimits;
 import dev.anabranch.server.namespace.WorkerPresence;
@@ -45,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's part in task matching: its polls, and its role as a rendezvous node. Thread-safe. */
 public final class Matcher {
-  private static final int MAX_POLL_COUNT = 250_000;
-  private static final int MAX_QUEUE_COUNT = 250_000;
+  /** For polls, and again for their queues. It holds over 250,000 with short names. */
+  private static final long MAX_MEMORY_BYTES = 512 << 20;
 
   /** The objects of a poll and of its call. */
   private static final int POLL_OVERHEAD_BYTES = 1_200;
@@ -57,8 +57,8 @@ public final class Matcher {
   private final BacklogWaits backlogWaits;
   private final RateLimitNotices rateLimitNotices;
   private final QueueStatistics statistics;
-  private final PollMemory pollMemory;
-  private final PollMemory queueMemory;
+  private final NamespaceShares pollMemory;
+  private final NamespaceShares queueMemory;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final List<Consumer<QueueKey>> firstPollListeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger pollCount = new AtomicInteger();
@@ -86,8 +86,12 @@ public final class Matcher {
             new BacklogPacer(runtime.getClock(), runtime.getDataLoops().size()));
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
     leaderClient = new LeaderClient(context, backlogWaits);
-    pollMemory = new PollMemory("open polls", runtime.getHeapBytes() / 8);
-    queueMemory = new PollMemory("polled task queues", runtime.getHeapBytes() / 8);
+    long memoryBytes = Math.min(runtime.getHeapBytes() / 8, MAX_MEMORY_BYTES);
+    pollMemory =
+        new NamespaceShares("bytes of this namespace's open polls on this node", memoryBytes);
+    queueMemory =
+        new NamespaceShares(
+            "bytes of this namespace's polled task queues on this node", memoryBytes);
     rendezvous = new Rendezvous(context);
     rateLimitNotices = new RateLimitNotices(context);
     statistics = new QueueStatistics(runtime.getClock(), context.backlogPacer());
@@ -111,8 +115,7 @@ public final class Matcher {
    * headerBytes}.
    */
   public Poll addPoll(PollRequest request, int headerBytes) {
-    Errors.requireBelowLimit("open polls on this node", pollCount.get(), MAX_POLL_COUNT);
-    PollMemory.Account account = pollMemory.getAccount(request.queue().namespaceId());
+    NamespaceShares.Account account = pollMemory.getAccount(request.queue().namespaceId());
     account.requireCapacity();
     PollQueue queue;
     Poll poll;
@@ -122,7 +125,7 @@ public final class Matcher {
     } while (poll == null);
     rateLimitNotices.recordPoll(request);
     int byteCount = POLL_OVERHEAD_BYTES + headerBytes + request.estimateTextBytes();
-    account.addBytes(byteCount);
+    account.addAmount(byteCount);
     long nowMillis = context.runtime().getClock().getWallClockMillis();
     if (queue.getRecentPollers().recordPoll(request, nowMillis)
         && request.normalQueueName().equals(request.queue().name())) {
@@ -133,7 +136,7 @@ public final class Matcher {
         poll.getResult(),
         task -> {
           pollCount.decrementAndGet();
-          account.addBytes(-byteCount);
+          account.addAmount(-byteCount);
           if (StartedTasks.isWorkflowOrActivityTask(task)) {
             statistics.recordDispatch(request.queue(), StartedTasks.getPriority(task));
           }
@@ -279,8 +282,7 @@ public final class Matcher {
   }
 
   private PollQueue createQueue(QueueKey key) {
-    Errors.requireBelowLimit("polled task queues on this node", queues.size(), MAX_QUEUE_COUNT);
-    PollMemory.Account account = queueMemory.getAccount(key.namespaceId());
+    NamespaceShares.Account account = queueMemory.getAccount(key.namespaceId());
     account.requireCapacity();
     return new PollQueue(context, leaderClient, key, account, queue -> queues.remove(key, queue));
   }

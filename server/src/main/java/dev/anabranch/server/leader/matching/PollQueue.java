@@ -12,6 +12,7 @@ import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskOffer;
 import dev.anabranch.server.leader.matching.UndeliveredTasks.UndeliveredTask;
+import dev.anabranch.server.namespace.NamespaceShares;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -81,7 +82,7 @@ final class PollQueue {
       MatchingContext context,
       LeaderClient leaderClient,
       QueueKey key,
-      PollMemory.Account account,
+      NamespaceShares.Account account,
       Consumer<PollQueue> removalListener) {
     this.context = context;
     this.leaderClient = leaderClient;

@@ -26,12 +26,17 @@ public record PollRequest(
   /** The rate that stands for no limit in Temporal's API. */
   public static final double UNLIMITED_TASKS_PER_SECOND = 100_000;
 
+  /** A string takes up to two bytes per character. */
+  static int estimateBytes(String text) {
+    return 2 * text.length();
+  }
+
   int estimateTextBytes() {
-    return PollMemory.estimateBytes(queue.name())
-        + PollMemory.estimateBytes(normalQueueName)
-        + PollMemory.estimateBytes(versionId)
-        + PollMemory.estimateBytes(identity)
-        + PollMemory.estimateBytes(cacheKey);
+    return estimateBytes(queue.name())
+        + estimateBytes(normalQueueName)
+        + estimateBytes(versionId)
+        + estimateBytes(identity)
+        + estimateBytes(cacheKey);
   }
 
   boolean isFromSameWorker(PollRequest other) {

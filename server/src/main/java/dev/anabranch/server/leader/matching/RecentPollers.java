@@ -2,6 +2,7 @@ package dev.anabranch.server.leader.matching;
 
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.versioning.VersionIds;
+import dev.anabranch.server.namespace.NamespaceShares;
 import io.temporal.api.taskqueue.v1.PollerInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ final class RecentPollers {
   private static final int QUEUE_OVERHEAD_BYTES = 1_400;
   private static final int POLLER_OVERHEAD_BYTES = 160;
 
-  private final PollMemory.Account account;
+  private final NamespaceShares.Account account;
   private final SequencedMap<String, LastPoll> pollsByIdentity = new LinkedHashMap<>();
   private long chargedBytes;
 
@@ -29,12 +30,12 @@ final class RecentPollers {
 
   private long lastPollMillis;
 
-  RecentPollers(QueueKey key, PollMemory.Account account) {
+  RecentPollers(QueueKey key, NamespaceShares.Account account) {
     this.account = account;
     chargeBytes(
         QUEUE_OVERHEAD_BYTES
-            + PollMemory.estimateBytes(key.name())
-            + PollMemory.estimateBytes(key.versionId()));
+            + PollRequest.estimateBytes(key.name())
+            + PollRequest.estimateBytes(key.versionId()));
   }
 
   /** Returns whether the queue has had no poll for longer than a poll can last. */
@@ -42,8 +43,8 @@ final class RecentPollers {
     boolean wasIdle = wallClockMillis - lastPollMillis > PollRequest.MAX_POLL_INTERVAL.toMillis();
     lastPollMillis = wallClockMillis;
     chargeBytes(
-        PollMemory.estimateBytes(request.normalQueueName())
-            - PollMemory.estimateBytes(normalQueueName));
+        PollRequest.estimateBytes(request.normalQueueName())
+            - PollRequest.estimateBytes(normalQueueName));
     normalQueueName = request.normalQueueName();
     double rate = request.maxTasksPerSecond().orElse(PollRequest.UNLIMITED_TASKS_PER_SECOND);
     var poll = new LastPoll(wallClockMillis, rate, request.versionId());
@@ -86,7 +87,7 @@ final class RecentPollers {
   private void chargeBytes(long byteCount) {
     if (byteCount != 0) {
       chargedBytes += byteCount;
-      account.addBytes(byteCount);
+      account.addAmount(byteCount);
     }
   }
 
@@ -94,8 +95,8 @@ final class RecentPollers {
     return poll == null
         ? 0
         : POLLER_OVERHEAD_BYTES
-            + PollMemory.estimateBytes(identity)
-            + PollMemory.estimateBytes(poll.versionId());
+            + PollRequest.estimateBytes(identity)
+            + PollRequest.estimateBytes(poll.versionId());
   }
 
   private static PollerInfo describePoller(String identity, LastPoll poll) {

@@ -104,8 +104,8 @@ final class Rendezvous {
 
     private static int estimateBytes(QueueKey key) {
       return QUEUE_OVERHEAD_BYTES
-          + PollMemory.estimateBytes(key.name())
-          + PollMemory.estimateBytes(key.versionId());
+          + PollRequest.estimateBytes(key.name())
+          + PollRequest.estimateBytes(key.versionId());
     }
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.engine.run.PauseHandler;
@@ -75,7 +74,7 @@ final class PendingQuery {
   private RunState run = RunState.getDefaultInstance();
   private OptionalLong failoverVersion = OptionalLong.empty();
   private TransitionId confirmedId = TransitionId.getDefaultInstance();
-  private MemoryBudget.@Nullable Reservation runReservation;
+  private @Nullable Runnable runRelease;
   private int intervalCount;
   private @Nullable ScheduledTask offerTimer;
 
@@ -323,7 +322,7 @@ final class PendingQuery {
 
   private void dispatchQuery(RunState currentRun) {
     releaseRun();
-    runReservation = partition.chargeQueriedRun(currentRun);
+    runRelease = partition.chargeQueriedRun(key, currentRun);
     run = currentRun;
     if (QueryChecks.isRejected(run, request.getQueryRejectCondition())) {
       QueryRejected rejection =
@@ -343,8 +342,9 @@ final class PendingQuery {
   }
 
   private void releaseRun() {
-    if (runReservation != null) {
-      runReservation.releaseBytes();
+    if (runRelease != null) {
+      runRelease.run();
+      runRelease = null;
     }
   }
 

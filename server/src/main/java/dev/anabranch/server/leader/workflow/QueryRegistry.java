@@ -11,6 +11,7 @@ import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.StartedTasks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.NamespaceShares;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
@@ -39,7 +40,10 @@ final class QueryRegistry {
   private final NodeClock clock;
   private final Map<WorkflowKey, Map<String, PendingQuery>> queriesByWorkflow =
       new LinkedHashMap<>();
-  private int queryCount;
+  private final NamespaceShares queryCounts =
+      new NamespaceShares(
+          "unanswered queries of this namespace in this partition",
+          NamespaceShares.toCapacity(MAX_QUERIES_PER_PARTITION));
 
   QueryRegistry(
       Matcher matcher,
@@ -59,12 +63,11 @@ final class QueryRegistry {
     WorkflowKey key = call.getKey();
     Errors.requireBelowLimit(
         "unanswered queries of this workflow", getQueries(key).size(), MAX_QUERIES_PER_WORKFLOW);
-    Errors.requireBelowLimit(
-        "unanswered queries in this partition", queryCount, MAX_QUERIES_PER_PARTITION);
+    queryCounts.getAccount(key.namespaceId()).requireCapacity();
     String id = matcher.createClaimId();
     PendingQuery query = new PendingQuery(id, call, request, matcher, directory, clock);
     queriesByWorkflow.computeIfAbsent(key, absent -> new LinkedHashMap<>()).put(id, query);
-    queryCount++;
+    queryCounts.getAccount(key.namespaceId()).addAmount(1);
     return query.startQuery().whenComplete((response, failure) -> removeQuery(key, id));
   }
 
@@ -139,7 +142,7 @@ final class QueryRegistry {
   private void removeQuery(WorkflowKey key, String id) {
     Map<String, PendingQuery> queries = getQueries(key);
     queries.remove(id);
-    queryCount--;
+    queryCounts.getAccount(key.namespaceId()).addAmount(-1);
     if (queries.isEmpty()) {
       queriesByWorkflow.remove(key);
     }

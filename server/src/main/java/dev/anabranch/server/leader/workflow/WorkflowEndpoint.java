@@ -10,7 +10,6 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
-import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.MessageElements;
 import dev.anabranch.protocol.frontend.WorkflowCall;
@@ -22,6 +21,7 @@ import dev.anabranch.server.leader.orphan.AncestorClient;
 import dev.anabranch.server.leader.request.RequestDurability;
 import dev.anabranch.server.leader.request.RequestPolicy;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.NamespaceShares;
 import dev.anabranch.server.partition.metrics.CallTimer;
 import dev.anabranch.server.partition.metrics.PhaseMetrics;
 import dev.anabranch.server.partition.metrics.StepPhase;
@@ -33,7 +33,6 @@ import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +44,8 @@ public final class WorkflowEndpoint {
 
   private static final int MAX_SMALL_REQUEST_BYTES = 8 << 10;
 
-  private final AtomicLong largeRequestBytes = new AtomicLong();
-  private final AtomicLong largeLongPollBytes = new AtomicLong();
+  private final NamespaceShares largeRequestBytes = createByteShares();
+  private final NamespaceShares largeLongPollBytes = createByteShares();
   private final LeaderEndpoint<WorkflowLeader> endpoint;
   private final NodeClock clock;
   private final PhaseMetrics phases;
@@ -132,6 +131,12 @@ public final class WorkflowEndpoint {
     }
   }
 
+  private static NamespaceShares createByteShares() {
+    return new NamespaceShares(
+        "bytes of requests of this namespace at this node's partitions",
+        NamespaceShares.toCapacity(MAX_LARGE_REQUEST_BYTES));
+  }
+
   private CompletableFuture<WorkflowReply> admitCall(
       WorkflowLeader leader,
       WorkflowMethod<?, ?> method,
@@ -142,10 +147,11 @@ public final class WorkflowEndpoint {
     long requestBytes =
         envelope.getRequest().size() + elementCount * MessageElements.HEAP_BYTES_PER_ELEMENT;
     boolean isLarge = requestBytes > MAX_SMALL_REQUEST_BYTES;
-    AtomicLong totalBytes = method.isLongPoll() ? largeLongPollBytes : largeRequestBytes;
+    NamespaceShares.Account heldBytes =
+        (method.isLongPoll() ? largeLongPollBytes : largeRequestBytes)
+            .getAccount(envelope.getNamespaceId());
     if (isLarge) {
-      Errors.requireBelowLimit(
-          "bytes of requests at this node's partitions", totalBytes.get(), MAX_LARGE_REQUEST_BYTES);
+      heldBytes.requireCapacity();
     }
     CompletableFuture<WorkflowReply> response =
         leader
@@ -157,8 +163,8 @@ public final class WorkflowEndpoint {
                 envelope.getTimeoutMillis(),
                 handler);
     if (isLarge) {
-      totalBytes.addAndGet(requestBytes);
-      Futures.handleOutcome(response, (_, _) -> totalBytes.addAndGet(-requestBytes));
+      heldBytes.addAmount(requestBytes);
+      Futures.handleOutcome(response, (_, _) -> heldBytes.addAmount(-requestBytes));
     }
     return response;
   }

@@ -5,6 +5,7 @@ import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.NamespaceShares;
 import dev.anabranch.server.partition.metrics.RollbackCounters;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class PartitionContext {
   private final MemoryBudget largeLoadBudget;
   private final MemoryBudget backgroundLoadBudget;
   private final MemoryBudget cacheExcessBudget;
-  private final MemoryBudget queryBudget;
+  private final NamespaceShares queriedBytes;
   private final MemoryBudget historyBudget;
   private final MemoryBudget taskReadPermits = new MemoryBudget(TASK_READ_PERMIT_COUNT);
   private final MemoryBudget reportBudget =
@@ -78,7 +79,11 @@ public final class PartitionContext {
     this.rollbackCounters = new RollbackCounters(runtime.getMeterRegistry(), directory);
     this.resetBudget = new MemoryBudget(options.largeWorkBytes());
     this.rebuildBudget = new MemoryBudget(options.largeWorkBytes());
-    this.queryBudget = new MemoryBudget(getMaxQueriedBytes());
+    this.queriedBytes =
+        new NamespaceShares(
+            "bytes of runs with unanswered queries in this namespace on this node",
+            NamespaceShares.toCapacity(
+                Math.min(MAX_QUERIED_STATE_BYTES, options.largeWorkBytes() * 3 / 2)));
     this.historyBudget =
         new MemoryBudget(
             Math.min(
@@ -159,12 +164,8 @@ public final class PartitionContext {
     return cacheExcessBudget;
   }
 
-  public long getMaxQueriedBytes() {
-    return Math.min(MAX_QUERIED_STATE_BYTES, options.largeWorkBytes() * 3 / 2);
-  }
-
-  public MemoryBudget getQueryBudget() {
-    return queryBudget;
+  public NamespaceShares getQueriedBytes() {
+    return queriedBytes;
   }
 
   public MemoryBudget getHistoryBudget() {

@@ -13,6 +13,7 @@ import dev.anabranch.server.leader.matching.IntervalMean;
 import dev.anabranch.server.leader.matching.QueueKey;
 import dev.anabranch.server.leader.workflow.CallKind;
 import dev.anabranch.server.leader.workflow.WorkflowMethod;
+import dev.anabranch.server.leader.workflow.WorkflowMethods;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -33,6 +34,7 @@ class AdmissionControllerTest {
   private final AdmissionController admission =
       new AdmissionController(
           clock,
+          /* heapBytes= */ 1 << 30,
           new OverloadDetector(
               clock,
               new SplittableRandom(1),
@@ -256,6 +258,14 @@ class AdmissionControllerTest {
     admitCall(FREIGHT, "third", START);
 
     assertThat(delayReportCount).isEqualTo(2);
+  }
+
+  @Test
+  void waitsOfOneNamespaceTakeAQuarterOfTheHeapAndLeaveRoomForAnother() {
+    assertThat(admitUntilRefused(createNamespace("first").build(), WorkflowMethods.GET_HISTORY))
+        .isEqualTo(65_536);
+    assertThat(admitUntilRefused(createNamespace("second").build(), WorkflowMethods.GET_HISTORY))
+        .isEqualTo(13_108);
   }
 
   private int admitUntilRefused(NamespaceRecord namespace, WorkflowMethod<?, ?> method) {
