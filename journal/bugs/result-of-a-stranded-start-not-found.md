@@ -8,3 +8,11 @@
 - **Test:** `UnknownWorkflowTest.waitForTheResultOfAStrandedStartIsNotRefused`.
 - **Cost in availability:** a wait for a workflow that never existed, or is deleted, gets `UNAVAILABLE` while the old site is away.
 - **Why the simulator missed it:** the behavior was intended.
+
+## The fix was incomplete
+
+- **Found by** a tester (a model). With `forward-writes`, 17 of 20 waits at the other two sites still failed with `NOT_FOUND`, and their workflows then completed.
+- **Causes.** A forwarding site asked the active site by a description, whose `NOT_FOUND` ended the wait. So did a wait without a run ID, at any site. And `ResultWaits` skipped its check for a call that arrived before the activation had ended.
+- **Fix.** After a description's `NOT_FOUND`, `ReplicaReader` sends a wait for the first event, and returns its refusal. `ResultWaits` awaits the activation. A standby that does not forward still answers for its own replica.
+- **Test.** `ForwardedResultWaitTest.waitForTheResultOfAStrandedStartNeverGetsNotFound`, which sends a wait every 100 ms through a failover. All four cases failed before.
+- **Cost.** One more round trip before a forwarded wait gets `NOT_FOUND`.

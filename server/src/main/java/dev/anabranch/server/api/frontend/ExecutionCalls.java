@@ -225,7 +225,7 @@ final class ExecutionCalls {
       return readHistory(key, request, context);
     }
     return reader
-        .findRunAtActiveSite(key, "", context)
+        .findRunAtActiveSite(key, "", request.getWaitNewEvent(), context)
         .thenCompose(
             runId -> {
               GetWorkflowExecutionHistoryRequest.Builder runRequest =

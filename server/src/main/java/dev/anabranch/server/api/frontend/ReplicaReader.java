@@ -17,6 +17,8 @@ import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +37,9 @@ final class ReplicaReader {
   private static final WorkflowMethod<
           DescribeWorkflowExecutionRequest, DescribeWorkflowExecutionResponse>
       DESCRIBE_AT_ACTIVE_SITE = WorkflowMethods.DESCRIBE.withKind(CallKind.FORWARDED_READ);
+  private static final WorkflowMethod<
+          GetWorkflowExecutionHistoryRequest, GetWorkflowExecutionHistoryResponse>
+      WAIT_AT_ACTIVE_SITE = WorkflowMethods.GET_HISTORY.withKind(CallKind.FORWARDED_READ);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -65,7 +70,7 @@ final class ReplicaReader {
         .exceptionallyCompose(
             failure ->
                 isNotFound(failure) && router.forwardsWrites(key, context)
-                    ? findRunAtActiveSite(key, runId, context)
+                    ? findRunAtActiveSite(key, runId, isWait(request), context)
                         .thenCompose(_ -> readAfterArrival(read, context, MAX_RETRY_COUNT))
                     : CompletableFuture.failedFuture(failure));
   }
@@ -147,8 +152,36 @@ final class ReplicaReader {
         .keySet();
   }
 
-  /** Returns the ID of the run {@code runId}, or of the current one, at the active site. */
+  /**
+   * Returns the ID of the run {@code runId}, or of the current one, at the active site. A
+   * description gets {@code NOT_FOUND} for a stranded start, so that refusal ends a wait only if
+   * the active site refuses a wait too.
+   */
   CompletableFuture<String> findRunAtActiveSite(
+      WorkflowKey key, String runId, boolean isWait, CallContext context) {
+    return describeRunId(key, runId, context)
+        .exceptionallyCompose(
+            failure -> {
+              if (!isWait || !isNotFound(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              var firstEventRequest =
+                  GetWorkflowExecutionHistoryRequest.newBuilder()
+                      .setExecution(Runs.toExecution(key.workflowId(), runId))
+                      .setWaitNewEvent(true)
+                      .setMaximumPageSize(1)
+                      .build();
+              return router
+                  .callWorkflow(WAIT_AT_ACTIVE_SITE, key, firstEventRequest, context)
+                  .thenCompose(_ -> describeRunId(key, runId, context));
+            });
+  }
+
+  private static boolean isWait(Message request) {
+    return request instanceof GetWorkflowExecutionHistoryRequest read && read.getWaitNewEvent();
+  }
+
+  private CompletableFuture<String> describeRunId(
       WorkflowKey key, String runId, CallContext context) {
     DescribeWorkflowExecutionRequest request =
         DescribeWorkflowExecutionRequest.newBuilder()

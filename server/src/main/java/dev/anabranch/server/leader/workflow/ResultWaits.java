@@ -5,6 +5,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.UnknownWorkflows;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -15,16 +16,33 @@ public final class ResultWaits {
   /** Runs {@code read}, and replaces its {@code NOT_FOUND} while a stranded start can arrive. */
   public static <R> CompletableFuture<R> readUnlessStranded(
       LeaderCall call, Supplier<CompletableFuture<R>> read) {
-    boolean hadOpenLagWindow =
-        call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
+    boolean hadOpenLagWindow = hasOpenLagWindow(call);
     return read.get()
         .exceptionallyCompose(
             failure ->
-                hadOpenLagWindow
-                        && ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
-                        && call.hasStayedWritable()
-                    ? rereadUnlessStranded(call, read)
+                ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                        && (hadOpenLagWindow || hasOpenLagWindow(call))
+                    ? awaitActivation(call, failure)
+                        .thenCompose(_ -> rereadUnlessStranded(call, read))
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean hasOpenLagWindow(LeaderCall call) {
+    return call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
+  }
+
+  /** A standby fails with {@code notFoundError}, because it answers for its own replica. */
+  private static CompletableFuture<Void> awaitActivation(LeaderCall call, Throwable notFoundError) {
+    return call.getPartition()
+        .getWriteLease()
+        .awaitWritable(call.getKey().namespaceId())
+        .exceptionally(
+            failure -> {
+              ApiException error = ApiException.fromFailure(failure);
+              throw error.hasDetail(NamespaceNotActiveFailure.class)
+                  ? ApiException.fromFailure(notFoundError)
+                  : error;
+            });
   }
 
   private static <R> CompletableFuture<R> rereadUnlessStranded(
