@@ -18,7 +18,7 @@
 | History reads, also those of queries and updates | Now 4 s | Dropped |
 | Searches and releases of tasks | 16 repeated calls per partition stop further claims | Not dropped. A repeated call shares the load of its workflow |
 | Calls that wait for a leader | 20,000 per partition | Dropped at their timeout |
-| Resets, and loads of large workflows | Only the calls in progress | **Not dropped.** No collapse has been seen there |
+| Resets, and reads of large earlier runs | 4 s, [since a collapse was shown](large-reads-queue-without-a-deadline.md) | Dropped |
 
 ## 8,192 concurrent starts
 

@@ -190,8 +190,15 @@ public final class HistoryReader {
       WorkflowKey key, String runId, Supplier<CompletableFuture<T>> reset) {
     return store
         .readRun(key, runId)
-        .thenApply(HistoryReader::estimateResetBytes)
-        .thenCompose(byteCount -> resetLimiter.runRead(byteCount, reset));
+        .thenCompose(run -> resetLimiter.runRead(estimateResetBytes(run), reset));
+  }
+
+  /** Like {@link #runReset}, but fails with {@code UNAVAILABLE} before its caller repeats it. */
+  public <T> CompletableFuture<T> runResetOrTimeOut(
+      WorkflowKey key, String runId, Supplier<CompletableFuture<T>> reset) {
+    return store
+        .readRun(key, runId)
+        .thenCompose(run -> resetLimiter.runReadOrTimeOut(estimateResetBytes(run), reset));
   }
 
   private static long getMaxReadBytes(RunState run) {
@@ -265,7 +272,7 @@ public final class HistoryReader {
               "The events of next_page_token have not replicated to this site yet.")
           : Failures.createBranchChangedError(snapshot.key());
     }
-    return store.resolveRun(snapshot, token.getRunId());
+    return store.resolveRunOrTimeOut(snapshot, token.getRunId());
   }
 
   /** Returns whether the transition {@code id}, which another site has shown, is yet to arrive. */

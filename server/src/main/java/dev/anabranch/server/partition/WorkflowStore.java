@@ -264,12 +264,22 @@ public final class WorkflowStore implements Partition {
   @Override
   public CompletableFuture<RunState> readRun(WorkflowKey key, String runId) {
     return readWorkflow(key)
-        .thenCompose(snapshot -> resolveRun(snapshot, runId))
+        .thenCompose(snapshot -> resolveRunOrTimeOut(snapshot, runId))
         .thenApply(RunRecord::getRun);
   }
 
   /** Finds a run of a committed snapshot. The record of the current run has no fate. */
   public CompletableFuture<RunRecord> resolveRun(WorkflowSnapshot snapshot, String runId) {
+    return findRecord(snapshot, runId, /* canTimeOut= */ false);
+  }
+
+  /** For a call, whose retries would otherwise queue behind it if the run is large. */
+  CompletableFuture<RunRecord> resolveRunOrTimeOut(WorkflowSnapshot snapshot, String runId) {
+    return findRecord(snapshot, runId, /* canTimeOut= */ true);
+  }
+
+  private CompletableFuture<RunRecord> findRecord(
+      WorkflowSnapshot snapshot, String runId, boolean canTimeOut) {
     RunState currentRun = snapshot.state().getRun();
     if (snapshot.state().hasRun() && (runId.isEmpty() || runId.equals(currentRun.getRunId()))) {
       return CompletableFuture.completedFuture(RunRecord.newBuilder().setRun(currentRun).build());
@@ -281,7 +291,8 @@ public final class WorkflowStore implements Partition {
     WorkflowKey key = snapshot.key();
     return cache
         .readRowsOfAnySize(
-            reader -> RunRecords.findRecord(new WorkflowRows(reader, key), snapshotIds, runId))
+            reader -> RunRecords.findRecord(new WorkflowRows(reader, key), snapshotIds, runId),
+            canTimeOut)
         .thenApply(record -> record.orElseThrow(() -> Failures.createNotFoundError(key, runId)));
   }
 

@@ -71,7 +71,7 @@ final class WorkflowReset {
                     ? completedFuture(earlier.get().runId())
                     : call.getPartition()
                         .getHistoryReader()
-                        .runReset(call.getKey(), runId, () -> resetRun(runId)))
+                        .runResetOrTimeOut(call.getKey(), runId, () -> resetRun(runId)))
         .thenApply(
             newRunId -> ResetWorkflowExecutionResponse.newBuilder().setRunId(newRunId).build());
   }

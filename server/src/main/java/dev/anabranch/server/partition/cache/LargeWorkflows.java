@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,14 +69,19 @@ public final class LargeWorkflows {
   }
 
   /** Runs {@code query}, and repeats it once memory is reserved if its rows are large. */
-  <T> CompletableFuture<T> readRows(Function<GroupReader, T> query) {
+  <T> CompletableFuture<T> readRows(Function<GroupReader, T> query, boolean canTimeOut) {
+    Supplier<CompletableFuture<T>> largeRead = () -> session.read(query);
     return session
         .read(reader -> readIfSmall(reader, query))
         .thenCompose(
-            result ->
-                result.isPresent()
-                    ? CompletableFuture.completedFuture(result.get())
-                    : limiter.runRead(RESERVED_LOAD_BYTES, () -> session.read(query)));
+            result -> {
+              if (result.isPresent()) {
+                return CompletableFuture.completedFuture(result.get());
+              }
+              return canTimeOut
+                  ? limiter.runReadOrTimeOut(RESERVED_LOAD_BYTES, largeRead)
+                  : limiter.runRead(RESERVED_LOAD_BYTES, largeRead);
+            });
   }
 
   /** Runs {@code query} once memory is reserved, and calls one of the two handlers. */

@@ -107,8 +107,9 @@ public final class WorkflowCache {
   }
 
   /** See {@link LargeWorkflows#readRows}. */
-  public <T> CompletableFuture<T> readRowsOfAnySize(Function<GroupReader, T> query) {
-    return largeWorkflows.readRows(query);
+  public <T> CompletableFuture<T> readRowsOfAnySize(
+      Function<GroupReader, T> query, boolean canTimeOut) {
+    return largeWorkflows.readRows(query, canTimeOut);
   }
 
   /** See {@link LargeWorkflows#chargeState}. */

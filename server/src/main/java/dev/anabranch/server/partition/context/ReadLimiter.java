@@ -51,10 +51,15 @@ public final class ReadLimiter {
 
   /** Like {@link #runRead}, but fails with {@code UNAVAILABLE} before its caller has given up. */
   public <T> CompletableFuture<T> runReadOrTimeOut(Supplier<CompletableFuture<T>> read) {
+    return runReadOrTimeOut(ESTIMATED_READ_BYTES, read);
+  }
+
+  public <T> CompletableFuture<T> runReadOrTimeOut(
+      long byteCount, Supplier<CompletableFuture<T>> read) {
     if (!session.isOpen()) {
       return CompletableFuture.failedFuture(Failures.createSessionClosedError());
     }
-    MemoryBudget.Reservation reservation = nodeBudget.reserveBytes(ESTIMATED_READ_BYTES);
+    MemoryBudget.Reservation reservation = nodeBudget.reserveBytes(byteCount);
     CompletableFuture<Boolean> grant = awaitGrant(reservation);
     if (!grant.isDone()) {
       ScheduledTask timeout = session.getLoop().schedule(MAX_WAIT, () -> failWait(grant));
