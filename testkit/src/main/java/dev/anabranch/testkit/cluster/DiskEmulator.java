@@ -32,7 +32,9 @@ public final class DiskEmulator {
     /** ENOSPC for every write, as on a copy-on-write file system. */
     NO_SPACE_FOR_WRITES,
     /** EIO for every sync. */
-    SYNC_ERROR
+    SYNC_ERROR,
+    /** EIO for a read of every third block of a page file, until the process has written it. */
+    PAGE_READ_ERROR
   }
 
   private final Path libraryFile;

@@ -1,6 +1,6 @@
 /*
  * Preloaded into a node of a local cluster by DiskEmulator. It acts only on the regular files below
- * ANABRANCH_EMULATED_DATA: it delays or fails their writes and syncs as the control file requests,
+ * ANABRANCH_EMULATED_DATA: it delays or fails their I/O as the control file requests,
  * and logs how to undo each write that has not been synced.
  *
  * ANABRANCH_EMULATOR_STATE names a directory:
@@ -27,7 +27,7 @@
 #include <unistd.h>
 
 /* The ordinals of DiskEmulator.Failure. */
-enum failure { NONE, NO_SPACE_FOR_GROWTH, NO_SPACE_FOR_WRITES, SYNC_ERROR };
+enum failure { NONE, NO_SPACE_FOR_GROWTH, NO_SPACE_FOR_WRITES, SYNC_ERROR, PAGE_READ_ERROR };
 
 struct control {
   int32_t sync_delay_millis;
@@ -48,8 +48,15 @@ struct undo_record {
 struct data_file {
   ino_t inode;
   off_t size;
+  bool has_pages;
   char descriptor_path[32];
 };
+
+#define BLOCK_BYTES 4096
+#define BAD_BLOCK_INTERVAL 3
+
+/* By hash: the blocks that were written during PAGE_READ_ERROR. A disk remaps a bad sector then. */
+static volatile bool remapped_blocks[1 << 20];
 
 static const char *data_directory;
 static const char *state_directory;
@@ -101,8 +108,24 @@ static bool find_data_file(int descriptor, struct data_file *file) {
   char path[PATH_MAX];
   ssize_t path_length = readlink(file->descriptor_path, path, sizeof path);
   ssize_t prefix_length = strlen(data_directory);
-  return path_length > prefix_length && memcmp(path, data_directory, prefix_length) == 0 &&
-         path[prefix_length] == '/';
+  if (path_length <= prefix_length || memcmp(path, data_directory, prefix_length) != 0) {
+    return false;
+  }
+  file->has_pages = path_length > prefix_length + 7 && memcmp(path + prefix_length, "/pages/", 7) == 0;
+  return path[prefix_length] == '/';
+}
+
+static volatile bool *get_remap_flag(const struct data_file *file, off_t block) {
+  return &remapped_blocks[(file->inode * 40503 + block) % sizeof remapped_blocks];
+}
+
+static bool has_bad_block(const struct data_file *file, off_t offset, size_t length) {
+  for (off_t block = offset / BLOCK_BYTES; block * BLOCK_BYTES < offset + (off_t)length; block++) {
+    if (file->has_pages && block % BAD_BLOCK_INTERVAL == 0 && !*get_remap_flag(file, block)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 static void format_undo_path(char *path, const struct data_file *file, const char *extension) {
@@ -126,6 +149,11 @@ static void append_undo_record(const struct data_file *file, const struct undo_r
 }
 
 static void log_write(const struct data_file *file, off_t offset, size_t length) {
+  for (off_t block = offset / BLOCK_BYTES; block * BLOCK_BYTES < offset + (off_t)length; block++) {
+    if (file->has_pages && control->failure == PAGE_READ_ERROR) {
+      *get_remap_flag(file, block) = true;
+    }
+  }
   char path[PATH_MAX];
   format_undo_path(path, file, "file");
   int link_result = linkat(AT_FDCWD, file->descriptor_path, AT_FDCWD, path, AT_SYMLINK_FOLLOW);
@@ -134,7 +162,7 @@ static void log_write(const struct data_file *file, off_t offset, size_t length)
   require_success(record != NULL, "malloc");
   /* The node's own descriptor can be write-only. */
   int reader = open(file->descriptor_path, O_RDONLY | O_CLOEXEC);
-  ssize_t old_byte_count = pread(reader, record + 1, length, offset);
+  ssize_t old_byte_count = GET_ORIGINAL(pread64)(reader, record + 1, length, offset);
   require_success(old_byte_count >= 0, "read of the overwritten bytes");
   close(reader);
   *record = (struct undo_record){offset, length, file->size, old_byte_count};
@@ -216,6 +244,20 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t posit
 
 ssize_t pwrite(int descriptor, const void *bytes, size_t length, off_t position) {
   return pwrite64(descriptor, bytes, length, position);
+}
+
+ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t position) {
+  struct data_file file;
+  if (control != NULL && control->failure == PAGE_READ_ERROR && find_data_file(descriptor, &file) &&
+      has_bad_block(&file, position, length)) {
+    errno = EIO;
+    return -1;
+  }
+  return GET_ORIGINAL(pread64)(descriptor, bytes, length, position);
+}
+
+ssize_t pread(int descriptor, void *bytes, size_t length, off_t position) {
+  return pread64(descriptor, bytes, length, position);
 }
 
 /* Logs the writes of io_submit. The node syncs their files only after they have completed. */

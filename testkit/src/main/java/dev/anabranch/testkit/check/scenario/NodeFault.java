@@ -20,7 +20,8 @@ public enum NodeFault {
   /** One byte of a log file or a table file has changed. */
   CORRUPT_FILE,
   /**
-   * Pages are zeroed, outdated or misplaced during packing and a backup. Then page files are lost.
+   * Pages are zeroed, outdated, misplaced or unreadable during packing and a backup. Then page
+   * files are lost.
    */
   DAMAGED_PAGES,
   /**
@@ -42,7 +43,8 @@ public enum NodeFault {
   SITE_POWER_CUT;
 
   boolean needsDiskEmulator() {
-    return EnumSet.of(SLOW_DISK, FULL_DISK, FAILED_SYNC, POWER_CUT, SITE_POWER_CUT).contains(this);
+    return EnumSet.of(DAMAGED_PAGES, SLOW_DISK, FULL_DISK, FAILED_SYNC, POWER_CUT, SITE_POWER_CUT)
+        .contains(this);
   }
 
   /** Returns whether the fault ends the process of every node of its site. */

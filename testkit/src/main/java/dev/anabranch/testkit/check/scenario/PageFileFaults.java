@@ -8,6 +8,7 @@ import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.testkit.check.CheckRun;
 import dev.anabranch.testkit.check.record.SdkPayloads;
+import dev.anabranch.testkit.cluster.DiskEmulator;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.cluster.Polling;
 import io.grpc.Status;
@@ -61,6 +62,7 @@ final class PageFileFaults {
     compareHistories();
     damagePages(earlierFiles);
     downloadBackup();
+    failPageReads();
 
     cluster.kill(node);
     compareHistories();
@@ -138,6 +140,14 @@ final class PageFileFaults {
       }
       run.addCount("damaged page files", 1);
     }
+  }
+
+  private void failPageReads() throws IOException {
+    DiskEmulator disk = cluster.getDiskEmulator(node);
+    disk.setFailure(DiskEmulator.Failure.PAGE_READ_ERROR);
+    compareHistories();
+    downloadBackup();
+    disk.removeFaults();
   }
 
   private void losePageFiles() throws IOException {
