@@ -15,7 +15,7 @@
 
 ## What remains, and why no fix is possible
 
-Former members that reach no current member still form a second group (`keepsIsolatedFormerMembersOnDiskCopiesFromElectingOutdatedOne`, expected to fail).
+Former members that reach no current member still form a second group (`isolatedFormerMembersOnDiskCopiesFormNoSecondGroup`, expected to fail).
 Take a site of A, B and C at time 0, and two executions:
 
 1. All three stop, and start again on their own disks.
@@ -26,7 +26,7 @@ does in a long power cut. They must resume unattended in the first execution, af
 third node changes nothing: it corresponds to a first execution in which it was paused and the other two restarted. Only state outside the nodes and their disks
 could separate the two, and a deployment of one site has none.
 
-One copy is enough if the second node has an empty disk and the third kept its own (`keepsIsolatedFormerMembersOnACopyAndAnEmptyDiskFromElectingOutdatedOne`, expected to fail).
+One copy is enough if the second node has an empty disk and the third kept its own (`isolatedFormerMembersOnACopyAndAnEmptyDiskFormNoSecondGroup`, expected to fail).
 The first execution is then a power cut in which one node loses its disk, which must resume unattended too. Fewer faults cannot do it: two of A, B and C have stored the first
 change of members, and one that remembers it refuses its vote or wins the election. So two of the three must lose data, which is outside the assumptions.
 
@@ -35,3 +35,12 @@ and those that do are refused. The argument applies there only if the site had n
 
 Another model checked this argument for a fix that waits or refuses. With one site, the copies precede every change of members, so no rule about such changes reaches them. Only an
 operator's consent after each restart of all nodes would.
+
+A third model checked it again. The proof has two premises: a site resumes unattended after all its nodes were down for any time, and the nodes of a site can be replaced. Each of these attempts gives up one, or misses a copy:
+
+| Attempt | Why it fails |
+| --- | --- |
+| Delay the replacement of a majority by T, and let disks older than T wait for an operator | It is safe with right clocks. But a small T stops the site after every longer power cut, and a large T leaves a site without redundancy for that long |
+| Detect a copy by inode numbers, birth times or the machine's ID | A snapshot of the volume or of the virtual machine keeps them all |
+| Erase the former nodes' disks before the removal completes | The copies are elsewhere, and a dead node could never be replaced |
+| Record the members in the archive's store | That is state outside the nodes, so it would work. Most deployments have no archive, and a restart would depend on the store |

@@ -26,7 +26,16 @@ before the handover, after which it must serve although an earlier active site i
 ## A change of a namespace is lost (K8): open, and no fix is possible
 
 Five of nine global voters commit a change. Four of them, at two sites, return on old disks, and the fifth stays down. `OldDiskTest.globalGroupWaitsIfOldDisksAtTwoSitesAndTheMissingVoterAreAMajority` shows the loss, and is expected to fail.
-The eight running voters have the disks and messages of a power cut without that change, after which one node stays down. They must resume then ([f-3](f-3-one-global-voter-stays-down.md)).
+
+The proof has two premises. Five voters can change a namespace, so that a failover works with one site and one more node down. And the group resumes unattended after all voters have stopped and one stays down
+([f-3](f-3-one-global-voter-stays-down.md)). Let W be the three voters of west and one of central, and M another of central. Take two executions that are equal until time 0:
+
+1. At time 0, all nine lose power. Later all but M start on their own disks.
+2. At time 0, the disks of W are copied, and the four voters outside W and M lose power. W and M commit and acknowledge a change, and lose power. At the same later time, all but M start, and W does so on the copies.
+
+Each of the eight has the same disk in both: its state at time 0. Their clocks are the same, and they exchange the same messages while M is silent. So they act alike. By the second premise they resume in the first execution,
+and therefore in the second, without the change. No other protocol helps: whichever voters can commit while a site is down, put all but one of them in W. A larger quorum only raises the number of old disks from four to five.
+A third model checked this, also for a quorum that spans all three sites while they are up. The switch to the smaller quorum is then the change that W forgets.
 
 | Attempt | Why it fails |
 | --- | --- |
