@@ -69,7 +69,7 @@ class ClockStepTest extends ThreeSiteFixture {
 
     shiftEast(OFFSET);
 
-    assertThat(getCorrectionSeconds(east)).isCloseTo(-OFFSET.toSeconds(), within(1.0));
+    assertThat(getCorrectionSeconds(east)).isCloseTo((double) -OFFSET.toSeconds(), within(1.0));
     assertThat(getCorrectionSeconds(west)).isZero();
     shiftEast(OFFSET.negated());
     assertThat(getCorrectionSeconds(east)).isZero();
