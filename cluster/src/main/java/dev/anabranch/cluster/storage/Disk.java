@@ -32,6 +32,9 @@ public interface Disk {
   /** Returns whether only the reserve for work in progress is free. It waits for no device. */
   boolean isFull();
 
+  /** Includes the reserve. It waits for no device. */
+  long getFreeBytes();
+
   /** Returns the sorted file names in {@code directory}; none if it does not exist. */
   List<String> listFiles(String directory) throws IOException;
 

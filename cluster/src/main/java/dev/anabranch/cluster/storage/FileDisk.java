@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -98,9 +97,13 @@ public final class FileDisk implements Disk {
 
   @Override
   public boolean isFull() {
-    File directory = rootDirectory.toFile();
-    long reserveBytes = Math.min(MAX_RESERVE_BYTES, directory.getTotalSpace() / RESERVE_DIVISOR);
-    return directory.getUsableSpace() < reserveBytes;
+    long totalBytes = rootDirectory.toFile().getTotalSpace();
+    return getFreeBytes() < Math.min(MAX_RESERVE_BYTES, totalBytes / RESERVE_DIVISOR);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return rootDirectory.toFile().getUsableSpace();
   }
 
   @Override

@@ -20,6 +20,7 @@ public final class SpoolDirectory {
 
   private final Disk disk;
   private final AtomicLong fileCount = new AtomicLong();
+  private final AtomicLong totalReservedBytes = new AtomicLong();
 
   private SpoolDirectory(Disk disk) {
     this.disk = disk;
@@ -43,6 +44,7 @@ public final class SpoolDirectory {
     private final String path;
     private @Nullable DiskFile file;
     private volatile long size;
+    private long reservedBytes;
     private boolean isDeleted;
 
     private SpoolFile(String path) {
@@ -50,15 +52,29 @@ public final class SpoolDirectory {
     }
 
     public synchronized void appendBytes(ByteString bytes) {
-      if (disk.isFull()) {
-        throw new ApiException(Code.RESOURCE_EXHAUSTED, "The disk is too full for " + path);
-      }
       try {
-        openFile().write(size, bytes.asReadOnlyByteBuffer());
+        DiskFile opened = openFile();
+        reserveBytes(bytes.size());
+        opened.write(size, bytes.asReadOnlyByteBuffer());
       } catch (IOException failure) {
         throw new UncheckedIOException("cannot write " + path, failure);
       }
       size += bytes.size();
+    }
+
+    /**
+     * Only an upload lets retention free a full disk, so the files may take half of what is left.
+     */
+    private void reserveBytes(int byteCount) {
+      reservedBytes += byteCount;
+      long totalBytes = totalReservedBytes.addAndGet(byteCount);
+      long freeBytes = disk.getFreeBytes();
+      if (disk.isFull() && totalBytes > freeBytes - byteCount) {
+        throw new ApiException(
+            Code.RESOURCE_EXHAUSTED,
+            "The disk has %d bytes free, which is too little for the temporary copy of a large history."
+                .formatted(freeBytes));
+      }
     }
 
     /** Returns the bytes appended so far. Does not block. */
@@ -68,6 +84,8 @@ public final class SpoolDirectory {
 
     public synchronized void deleteFile() {
       isDeleted = true;
+      totalReservedBytes.addAndGet(-reservedBytes);
+      reservedBytes = 0;
       try {
         if (file != null) {
           file.close();

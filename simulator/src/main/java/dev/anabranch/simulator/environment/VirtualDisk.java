@@ -55,6 +55,7 @@ public final class VirtualDisk {
   private int syncCountUntilPowerCut;
   private boolean isFull;
   private boolean isOnlyReserveFree;
+  private long freeBytes = 1L << 30;
   private boolean isSyncFailing;
   private Runnable replacementListener = () -> {};
   private Supplier<Optional<KeyValueReader>> runningRows = Optional::empty;
@@ -288,6 +289,15 @@ public final class VirtualDisk {
   /** Makes the disk report that it is full, while writes still succeed. */
   public void setOnlyReserveFree(boolean isOnlyReserveFree) {
     this.isOnlyReserveFree = isOnlyReserveFree;
+  }
+
+  /** Sets the free space that the disk reports, whatever is written. */
+  public void setFreeBytes(long freeBytes) {
+    this.freeBytes = freeBytes;
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
   }
 
   boolean hasOnlyReserve() {

@@ -36,6 +36,11 @@ final class VirtualFileSystem implements Disk {
   }
 
   @Override
+  public long getFreeBytes() {
+    return disk.getFreeBytes();
+  }
+
+  @Override
   public List<String> listFiles(String directory) {
     return disk.getFileTable(process).listFiles(directory);
   }

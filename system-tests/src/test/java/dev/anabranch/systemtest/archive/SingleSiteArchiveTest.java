@@ -9,6 +9,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.objectstore.ObjectStore;
 import dev.anabranch.server.objectstore.ObjectStoreUrl;
+import dev.anabranch.simulator.environment.VirtualDisk;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.SimulatedSite;
@@ -54,13 +55,7 @@ class SingleSiteArchiveTest {
   @Test
   void historyAboveTheBatchSizeIsArchivedAndReadInPages() {
     String firstRunId = ArchiveFixture.closeRun(site, "first");
-    String largeRunId = client.startWorkflow("large", AWAIT_RELEASE);
-    for (int index = 0; index < 10; index++) {
-      var signal = scenario.getRequests().createSignal("large", "document").toBuilder();
-      signal.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
-      client.sendSignal(signal.build());
-    }
-    client.terminateWorkflow("large");
+    String largeRunId = closeLargeRun();
     String lastRunId = ArchiveFixture.closeRun(site, "last");
     List<HistoryEvent> events = client.getHistory("large", largeRunId);
     Feed feed = enableArchive();
@@ -106,6 +101,35 @@ class SingleSiteArchiveTest {
     assertThat(firstPage.toBuilder().mergeFrom(lastPage).getExecutionsList())
         .map(run -> run.getExecution().getRunId())
         .containsExactlyInAnyOrderElementsOf(runIds);
+  }
+
+  @Test
+  void historyAboveTheBatchSizeUsesUpToHalfOfTheReserveOfAFullDisk() {
+    String runId = closeLargeRun();
+    VirtualDisk disk = site.getNodes().getFirst().getMachine().getDisk();
+    disk.setOnlyReserveFree(true);
+    disk.setFreeBytes(5 << 20);
+    Feed feed = enableArchive();
+    scenario.runFor(Duration.ofSeconds(15));
+    assertThat(feed.readNewBatches().runs).isEmpty();
+    assertThat(site.getCounterTotal("anabranch.archive.failures")).isPositive();
+
+    disk.setFreeBytes(25 << 20);
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(feed.readNewBatches().listRunIds()).containsExactly(runId);
+  }
+
+  /** Returns the ID of a run whose history has 10 MiB. */
+  private String closeLargeRun() {
+    String runId = client.startWorkflow("large", AWAIT_RELEASE);
+    for (int index = 0; index < 10; index++) {
+      var signal = scenario.getRequests().createSignal("large", "document").toBuilder();
+      signal.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
+      client.sendSignal(signal.build());
+    }
+    client.terminateWorkflow("large");
+    return runId;
   }
 
   private Feed enableArchive() {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.run.RunDescriptions;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.state.RunState;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the runs of a page of rows into one batch. Confined to the session's loop. */
 final class BatchCollector {
@@ -43,6 +45,7 @@ final class BatchCollector {
   private int rowCount;
   private boolean isFull;
   private boolean isSpoolUsed;
+  private @Nullable Throwable spoolFailure;
 
   /** {@code spoolFile} takes a history that exceeds {@link #MAX_BATCH_BYTES}. */
   BatchCollector(
@@ -76,6 +79,13 @@ final class BatchCollector {
     return deferredRows;
   }
 
+  /**
+   * Returns why a history above {@link #MAX_BATCH_BYTES} is deferred, if it could not be copied.
+   */
+  @Nullable Throwable findSpoolFailure() {
+    return spoolFailure;
+  }
+
   private void readNextRow() {
     if (rowCount == rows.size() || isFull || isSpoolUsed) {
       result.complete(this);
@@ -87,7 +97,8 @@ final class BatchCollector {
         store.getSession().getLoop(),
         (isSettled, failure) -> {
           if (failure != null) {
-            Failures.reportFailure(row.workflow(), failure);
+            ApiException error = Failures.reportFailure(row.workflow(), failure);
+            spoolFailure = isSpoolUsed ? error : null;
           }
           if (!isFull) {
             rowCount++;

@@ -212,6 +212,8 @@ final class NamespaceArchiver {
                     .thenCompose(
                         isStored -> {
                           releaseMemory();
+                          Optional.ofNullable(collector.findSpoolFailure())
+                              .ifPresent(this::reportFailure);
                           if (!isStored) {
                             // The batch with this number can have the same runs.
                             return follower.followLog();
