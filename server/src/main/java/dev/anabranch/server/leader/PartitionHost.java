@@ -45,6 +45,7 @@ public final class PartitionHost implements AutoCloseable {
             node.runtime(),
             node.directory(),
             options,
+            node.topology().getPartitionCount(),
             cacheDirectory,
             archives,
             new WitnessedClock(node.runtime(), node.topology(), node.transport()));

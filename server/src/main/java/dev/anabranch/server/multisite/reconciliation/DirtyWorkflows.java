@@ -66,6 +66,18 @@ final class DirtyWorkflows {
     scheduleDispatch();
   }
 
+  /** Runs the job for {@code key} next, unless it is running. */
+  void prioritizeWorkflow(WorkflowKey key) {
+    if (!runningKeys.containsKey(key)) {
+      queuedKeys.addFirst(key);
+      if (queuedKeys.size() > MAX_QUEUED_COUNT) {
+        queuedKeys.removeLast();
+        isScanRequested = true;
+      }
+      scheduleDispatch();
+    }
+  }
+
   /** Enqueues every workflow that has a row. */
   void scanDirtyFlags() {
     isScanRequested = true;

@@ -4,11 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.multisite.replication.PeerBranches;
 import dev.anabranch.server.partition.FoldFailure;
@@ -49,6 +46,7 @@ final class Reconciler {
   private final DirtyWorkflows dirtyWorkflows;
   private final PendingInputs pendingInputs;
   private final BacklogGauges gauges;
+  private final ReinjectionWindow window;
   private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
   private long flagWriteCount;
 
@@ -60,6 +58,7 @@ final class Reconciler {
     this.session = store.getSession();
     this.pendingInputs = new PendingInputs(store);
     this.gauges = new BacklogGauges(store);
+    this.window = new ReinjectionWindow(store);
     this.dirtyWorkflows =
         new DirtyWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
   }
@@ -73,8 +72,11 @@ final class Reconciler {
           if (update.awaitsOmittedResult()) {
             dirtyWorkflows.enqueueWorkflow(update.getKey());
           }
+          if (update.mayHavePendingInputs()) {
+            dirtyWorkflows.prioritizeWorkflow(update.getKey());
+          }
         });
-    store.addDecisionHook(update -> recordTaskWait(update.getDecision()));
+    store.addStateListener((change, _) -> window.recordChange(change));
     store.getWriteLease().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
     dirtyWorkflows.scanDirtyFlags();
   }
@@ -136,19 +138,6 @@ final class Reconciler {
     return flagWriteCount;
   }
 
-  /** Each re-injection adds a workflow task, behind which live ones wait for the same workers. */
-  private void recordTaskWait(Decision decision) {
-    RunState before = decision.getParentState().getRun();
-    if (before.getLastSalvageVersion() == decision.getFailoverVersion()
-        && before.hasWorkflowTask()
-        && !Runs.hasStartedTask(before)
-        && Runs.hasStartedTask(decision.getRun())) {
-      long waitMillis =
-          decision.getTimeMillis() - before.getWorkflowTask().getScheduledTimeMillis();
-      store.getContext().getPacingBudget().recordLiveDelay((double) waitMillis);
-    }
-  }
-
   private void expediteRebuild(WorkflowEntry entry) {
     if (!entry.isRebuilding()) {
       requireRebuild(entry);
@@ -165,8 +154,11 @@ final class Reconciler {
         .thenCompose(_ -> store.getCache().useEntry(key, this::rebuildWithReservation))
         .thenCompose(
             tipId ->
-                Reinjection.drainInputs(
-                    store, pendingInputs, key, tipId, this::salvageAndClearDirtyFlag))
+                window.runPass(
+                    key,
+                    () ->
+                        Reinjection.drainInputs(
+                            store, pendingInputs, key, tipId, this::salvageAndClearDirtyFlag)))
         .thenRun(gauges::scheduleRecount);
   }
 

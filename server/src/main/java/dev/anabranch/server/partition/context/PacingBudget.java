@@ -16,8 +16,8 @@ import java.util.concurrent.atomic.LongAdder;
  * node cannot use it up and starve the others. The rate also falls while the p99 is over twice its
  * steady value.
  *
- * <p>The rate also falls while tasks queue, whether admission or a re-injection observes it, and
- * then far below its usual minimum. That ends after 30 s, because the delay then has another cause.
+ * <p>The rate also falls while admission observes that tasks queue, and then far below its usual
+ * minimum. That ends after 30 s, because the delay then has another cause.
  *
  * <p>The rate has a minimum, and the baseline also follows the latency under background work,
  * slowly. So a backlog ends on an overloaded node too. See journal/paced-rebuilds.md.

@@ -40,6 +40,7 @@ public final class PartitionContext {
   private final PartitionMetrics metrics;
   private final StepMetrics stepMetrics;
   private final RollbackCounters rollbackCounters;
+  private final int partitionCount;
   private final PacingBudget pacingBudget;
   private final MemoryBudget loadBudget =
       new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
@@ -64,11 +65,13 @@ public final class PartitionContext {
       NodeRuntime runtime,
       NamespaceDirectory directory,
       PartitionOptions options,
+      int partitionCount,
       DiskCacheDirectory diskCacheDirectory,
       Archives archives,
       WitnessedClock witnessedClock) {
     this.witnessedClock = witnessedClock;
     this.archives = archives;
+    this.partitionCount = partitionCount;
     this.runtime = runtime;
     this.directory = directory;
     this.options = options;
@@ -113,6 +116,10 @@ public final class PartitionContext {
 
   public PartitionOptions getOptions() {
     return options;
+  }
+
+  public int getPartitionCount() {
+    return partitionCount;
   }
 
   public PartitionMetrics getMetrics() {
