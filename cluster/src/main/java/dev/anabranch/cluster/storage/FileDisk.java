@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,20 +25,27 @@ public final class FileDisk implements Disk {
   private static final int RESERVE_DIVISOR = 20;
 
   private final Path rootDirectory;
+  private final LongSupplier headroomBytes;
   private final boolean isReadOnly;
 
   public FileDisk(Path rootDirectory) {
-    this(rootDirectory, false);
+    this(rootDirectory, () -> 0);
   }
 
-  private FileDisk(Path rootDirectory, boolean isReadOnly) {
+  /** {@code headroomBytes} is added to the reserve below which the disk counts as full. */
+  public FileDisk(Path rootDirectory, LongSupplier headroomBytes) {
+    this(rootDirectory, headroomBytes, false);
+  }
+
+  private FileDisk(Path rootDirectory, LongSupplier headroomBytes, boolean isReadOnly) {
+    this.headroomBytes = headroomBytes;
     this.rootDirectory = rootDirectory.toAbsolutePath().normalize();
     this.isReadOnly = isReadOnly;
   }
 
   /** Returns a disk whose {@link #openFile} creates nothing and needs no write permission. */
   public static FileDisk openReadOnly(Path rootDirectory) {
-    return new FileDisk(rootDirectory, true);
+    return new FileDisk(rootDirectory, () -> 0, true);
   }
 
   /** Creates {@code directory} and its ancestors, and makes their entries durable. */
@@ -98,7 +106,8 @@ public final class FileDisk implements Disk {
   @Override
   public boolean isFull() {
     long totalBytes = rootDirectory.toFile().getTotalSpace();
-    return getFreeBytes() < Math.min(MAX_RESERVE_BYTES, totalBytes / RESERVE_DIVISOR);
+    return getFreeBytes() - headroomBytes.getAsLong()
+        < Math.min(MAX_RESERVE_BYTES, totalBytes / RESERVE_DIVISOR);
   }
 
   @Override

@@ -30,6 +30,8 @@ final class RocksReclaimer implements AutoCloseable {
   /** Lets a series of deletions share one compaction. */
   private static final long DELAY_SECONDS = 5;
 
+  private static final long RETRY_DELAY_SECONDS = 60;
+
   private final RocksDB database;
   private final CompactRangeOptions options =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
@@ -114,8 +116,17 @@ final class RocksReclaimer implements AutoCloseable {
       logger
           .atLevel(options.canceled() ? Level.DEBUG : Level.WARN)
           .log("Cannot compact the store: {}", exception.getMessage());
+      scheduleRetry();
     } finally {
       compactingBytes = 0;
+    }
+  }
+
+  /** A compaction that has lacked space succeeds once an operator has added some. */
+  private synchronized void scheduleRetry() {
+    if (!isScheduled && !executor.isShutdown()) {
+      isScheduled = true;
+      var _ = executor.schedule(this::compactStore, RETRY_DELAY_SECONDS, TimeUnit.SECONDS);
     }
   }
 

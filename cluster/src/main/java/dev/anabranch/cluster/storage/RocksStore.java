@@ -92,6 +92,14 @@ public final class RocksStore implements AppendableStore, MeterBinder {
     return isReplaced;
   }
 
+  /**
+   * Returns the free space that compactions need. After one has run out of space, RocksDB starts no
+   * other until its whole input would fit, so not even deletions free the disk. It never blocks.
+   */
+  public long getCompactionHeadroomBytes() {
+    return tuning.getCompactionHeadroomBytes();
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     return this.<byte @Nullable []>callDatabase(() -> database.get(key));

@@ -85,6 +85,7 @@ final class RocksTuning implements AutoCloseable {
 
   private final MergeOperator appendOperator = new StringAppendOperator("");
   private final CompactionPacer compactionPacer;
+  private final long maxCompactionBytes;
   private final Options options = createOptionsWithInsertHints();
 
   RocksTuning(long memoryBudgetBytes) {
@@ -95,6 +96,7 @@ final class RocksTuning implements AutoCloseable {
         memoryBudgetBytes);
     long memtableBytes = Math.min(memoryBudgetBytes / 2 / MAX_MEMTABLE_COUNT, MAX_MEMTABLE_BYTES);
     compactionPacer = new CompactionPacer(memtableBytes);
+    maxCompactionBytes = MAX_LEVEL_0_FILE_COUNT * memtableBytes + getBaseLevelBytes(memtableBytes);
     blockCache =
         new LRUCache(
             memoryBudgetBytes - memtableBytes * MAX_MEMTABLE_COUNT,
@@ -126,8 +128,15 @@ final class RocksTuning implements AutoCloseable {
     return compactionPacer;
   }
 
+  /** The largest compaction rewrites level 0 and the base level before it frees either. */
+  synchronized long getCompactionHeadroomBytes() {
+    return fileManager.isOwningHandle()
+        ? Math.min(fileManager.getTotalSize(), maxCompactionBytes)
+        : 0;
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
     options.close();
     deletionCollector.close();
     appendOperator.close();
@@ -213,10 +222,14 @@ final class RocksTuning implements AutoCloseable {
         .setLevel0SlowdownWritesTrigger(SLOWDOWN_LEVEL_0_FILE_COUNT)
         .setSoftPendingCompactionBytesLimit(SLOWDOWN_PENDING_BYTES)
         .setLevel0StopWritesTrigger(96)
-        .setMaxBytesForLevelBase(Math.max(64 * MEBIBYTE, BASE_LEVEL_MEMTABLE_COUNT * memtableBytes))
+        .setMaxBytesForLevelBase(getBaseLevelBytes(memtableBytes))
         .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
         .setMaxBackgroundJobs(getBackgroundJobCount())
         .setTablePropertiesCollectorFactory(List.of(deletionCollector));
+  }
+
+  private static long getBaseLevelBytes(long memtableBytes) {
+    return Math.max(64 * MEBIBYTE, BASE_LEVEL_MEMTABLE_COUNT * memtableBytes);
   }
 
   /** One job flushes. The others compact, on up to half of the processors. */

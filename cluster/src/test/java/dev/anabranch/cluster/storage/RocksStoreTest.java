@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,37 @@ final class RocksStoreTest {
       assertThat(store.get(KEY)).isNull();
     }
     assertThat(directory.resolveSibling("store.corrupt").resolve(tableName)).exists();
+  }
+
+  @Test
+  void compactionHeadroomGrowsWithTheStoreUpToTheLargestCompaction() throws IOException {
+    try (RocksStore store = RocksStore.open(directory, MEMORY_BYTES)) {
+      assertThat(store.getCompactionHeadroomBytes()).isLessThan(1 << 20);
+
+      writeMebibytes(store, 0, 4);
+      assertThat(store.getCompactionHeadroomBytes()).isBetween(4L << 20, 9L << 20);
+
+      writeMebibytes(store, 4, 100);
+      assertThat(store.getCompactionHeadroomBytes()).isBetween(80L << 20, 90L << 20);
+    }
+  }
+
+  @Test
+  void diskIsFullIfTheHeadroomTakesItsFreeSpace() {
+    Path parentDirectory = directory.resolveSibling("");
+
+    assertThat(new FileDisk(parentDirectory, parentDirectory.toFile()::getTotalSpace).isFull())
+        .isTrue();
+  }
+
+  private static void writeMebibytes(RocksStore store, int firstIndex, int endIndex) {
+    for (int index = firstIndex; index < endIndex; index++) {
+      byte[] key = {(byte) index};
+      byte[] value = new byte[1 << 20];
+      new Random(index).nextBytes(value);
+      store.write(writer -> writer.put(key, value));
+    }
+    store.flush();
   }
 
   @ParameterizedTest

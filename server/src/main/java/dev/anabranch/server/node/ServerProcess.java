@@ -113,7 +113,7 @@ public final class ServerProcess implements Closeable {
             config,
             new NodeEnvironment(
                 runtime,
-                new FileDisk(config.dataDirectory()),
+                new FileDisk(config.dataDirectory(), rocksStore::getCompactionHeadroomBytes),
                 store,
                 network,
                 new SystemObjectStores(config.s3()),
