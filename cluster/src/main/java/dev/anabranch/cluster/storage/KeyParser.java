@@ -40,6 +40,12 @@ public final class KeyParser {
     return value;
   }
 
+  public byte[] readRemainingBytes() {
+    int start = position;
+    position = key.length;
+    return Arrays.copyOfRange(key, start, position);
+  }
+
   public String readString() {
     int start = position;
     while (key[position] != KeyBuilder.STRING_TERMINATOR) {

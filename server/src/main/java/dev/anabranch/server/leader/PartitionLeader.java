@@ -7,6 +7,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.leader.migration.DroppedInputBackfill;
 import dev.anabranch.server.leader.migration.RollbackMigration;
 import dev.anabranch.server.multisite.reconciliation.PartitionReconciliation;
+import dev.anabranch.server.multisite.reconciliation.PurgedSteps;
 import dev.anabranch.server.multisite.replication.PartitionEpochs;
 import dev.anabranch.server.multisite.replication.PartitionReplication;
 import dev.anabranch.server.multisite.replication.ReplicationContext;
@@ -59,7 +60,11 @@ public final class PartitionLeader implements GroupLeader {
     reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());
     retention =
         new PartitionRetention(
-            store, replication::getAcknowledgementState, node.router(), node.topology());
+            store,
+            replication::getAcknowledgementState,
+            PurgedSteps::readBeforePurge,
+            node.router(),
+            node.topology());
   }
 
   static CompletableFuture<PartitionLeader> open(

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retention deletes a workflow whose step ran on two branches. */
 class ExpiredRepetitionTest extends PaymentFixture {
+  private RepeatedStep stepBeforeDeletion;
+
   ExpiredRepetitionTest() {
     super(
         OPTIONS.withSettings(SettingsUpdate.newBuilder().setRetention(Durations.fromSeconds(10))));
@@ -26,6 +31,7 @@ class ExpiredRepetitionTest extends PaymentFixture {
     runCharge(central, "x");
     finishScenario();
     assertThat(listRepeatedSteps(central)).hasSize(1);
+    stepBeforeDeletion = central.getClient().listRepeatedSteps().getSteps(0);
     central.getClient().terminateWorkflow(WORKFLOW_ID);
     scenario.runFor(Duration.ofSeconds(60));
   }
@@ -37,10 +43,21 @@ class ExpiredRepetitionTest extends PaymentFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The report of repeated steps derives from the history, which retention has deleted",
-      withExceptions = AssertionError.class)
   void reportStillListsTheStep() {
     assertThat(listRepeatedSteps(central)).hasSize(1);
+  }
+
+  @Test
+  void everySiteKeepsBothExecutionsWithoutPayloads() {
+    RepeatedStep.Builder expected = stepBeforeDeletion.toBuilder();
+    assertThat(expected.getExecutionsList()).hasSize(2).allMatch(StepExecution::hasInput);
+    expected
+        .getExecutionsBuilderList()
+        .forEach(execution -> execution.clearInput().clearResult().setTruncated(true));
+
+    for (SimulatedSite site : List.of(east, central, west)) {
+      assertThat(site.getClient().listRepeatedSteps().getStepsList())
+          .containsExactly(expected.build());
+    }
   }
 }

@@ -316,6 +316,10 @@ class RepeatedStepsTest extends PaymentFixture {
             "the deletion",
             () -> readFirstPage(request),
             page -> page.getDeletedWorkflowCount() == 1);
+    assertThat(listRepeatedSteps(central))
+        .singleElement()
+        .returns(2, RepeatedStep::getExecutionCount);
+    assertThat(readFirstPage(request.clone().setWorkflowId(WORKFLOW_ID)).getStepsCount()).isOne();
   }
 
   @Test

@@ -43,7 +43,7 @@ final class RepeatedStepReport {
     if (!request.getWorkflowId().isEmpty()) {
       WorkflowRows rows = new WorkflowRows(reader, getKey(request.getWorkflowId()));
       StepHistory history = StepHistory.readAllSteps(rows);
-      addSteps(request.getWorkflowId(), history, StepHistory.hasPurgedRuns(rows));
+      addSteps(rows, history, StepHistory.hasPurgedRuns(rows));
       return response.build();
     }
     int workflowCount = 0;
@@ -78,9 +78,11 @@ final class RepeatedStepReport {
         prefix.buildPrefixEnd(),
         (rowKey, value) -> {
           WorkflowKey key = WorkflowKey.parseKey(rowKey);
-          risksByKey
-              .computeIfAbsent(key, _ -> new ArrayList<>())
-              .add(RepetitionRisk.parseRow(key, value));
+          RepetitionRisk risk = RepetitionRisk.parseRow(key, value);
+          // A purged step has the time of another row, and expires with it.
+          if (risk.purgedStep() == null) {
+            risksByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(risk);
+          }
           return risksByKey.size() < MAX_WORKFLOW_COUNT;
         });
     return List.copyOf(risksByKey.values());
@@ -95,13 +97,17 @@ final class RepeatedStepReport {
         causes.contains(RepetitionRisk.Cause.ROLLBACK)
             ? history.getTree().getLosingBranches().isEmpty()
             : history.getTree().isEmpty();
-    addSteps(rows.getKey().workflowId(), history, isReclaimed || StepHistory.hasPurgedRuns(rows));
+    addSteps(rows, history, isReclaimed || StepHistory.hasPurgedRuns(rows));
   }
 
-  private void addSteps(String workflowId, StepHistory history, boolean isPartial) {
+  private void addSteps(WorkflowRows rows, StepHistory history, boolean isPartial) {
+    String workflowId = rows.getKey().workflowId();
     readCost += history.getReadCost();
     List<TrackedStep> matchedSteps = history.matchSteps();
     List<RepeatedStep> steps = TrackedStep.listRows(matchedSteps);
+    if (isPartial) {
+      steps = PurgedSteps.prependTo(steps, rows);
+    }
     int firstIndex =
         workflowId.equals(token.getWorkflowId()) ? Math.max(0, token.getStepIndex()) : 0;
     for (int index = firstIndex; index < steps.size(); index++) {

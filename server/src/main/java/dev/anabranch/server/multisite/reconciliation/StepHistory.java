@@ -46,8 +46,13 @@ final class StepHistory {
   private boolean exceedsLimit;
 
   private StepHistory(WorkflowRows rows, ReadStepsRequest request, boolean startsAtFork) {
+    this(rows, rows.readTree(), request, startsAtFork);
+  }
+
+  private StepHistory(
+      WorkflowRows rows, HistoryTree tree, ReadStepsRequest request, boolean startsAtFork) {
     this.rows = rows;
-    this.tree = rows.readTree();
+    this.tree = tree;
     WorkflowState baseState =
         startsAtFork ? readStateBeforeFork() : WorkflowState.getDefaultInstance();
     ReadStepsRequest.Builder selection =
@@ -66,6 +71,28 @@ final class StepHistory {
   /** Reads all stored transitions. Blocking. */
   static StepHistory readAllSteps(WorkflowRows rows) {
     return new StepHistory(rows, ReadStepsRequest.getDefaultInstance(), /* startsAtFork= */ false);
+  }
+
+  /**
+   * Reads the transitions up to {@code boundaryId}. If this purge is the one that deletes a losing
+   * branch, it reads all, because any later run can repeat that branch's steps.
+   */
+  static StepHistory readPurgedSteps(WorkflowRows rows, TransitionId boundaryId) {
+    HistoryTree tree = rows.readTree();
+    WorkflowHead head = rows.findHead();
+    TransitionId oldBoundaryId = head == null ? TransitionIds.NONE : head.getPurgeBoundaryId();
+    boolean deletesLoser =
+        tree.getLosingBranches().stream()
+            .map(tree.getWinningBranch()::findForkPoint)
+            .anyMatch(
+                id ->
+                    !TransitionIds.isAfter(oldBoundaryId, id)
+                        && !TransitionIds.isAfter(id, boundaryId));
+    return new StepHistory(
+        rows,
+        deletesLoser ? tree : tree.truncateAfter(boundaryId),
+        ReadStepsRequest.getDefaultInstance(),
+        /* startsAtFork= */ false);
   }
 
   /** Like {@link #readAllSteps}, but can omit the steps that ended before the first fork. */

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.partition.RunRecord;
@@ -19,6 +20,7 @@ import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
+import dev.anabranch.server.partition.store.RepetitionRisk;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import java.util.ArrayList;
@@ -50,6 +52,7 @@ final class HistoryPurge {
   private final TransitionId requestId;
   private final Function<TransitionId, AcknowledgementState> settlements;
   private final TombstoneQueue tombstones;
+  private final PurgedStepReader stepReader;
   private final MessageEffects effects;
   private TransitionId gcWatermarkId = TransitionIds.NONE;
   private TransitionId settledId = TransitionIds.NONE;
@@ -70,7 +73,9 @@ final class HistoryPurge {
       TransitionId requestId,
       Function<TransitionId, AcknowledgementState> settlements,
       TombstoneQueue tombstones,
+      PurgedStepReader stepReader,
       MessageEffects effects) {
+    this.stepReader = stepReader;
     this.effects = effects;
     this.tombstones = tombstones;
     this.store = store;
@@ -199,13 +204,28 @@ final class HistoryPurge {
         .thenCompose(
             fits ->
                 fits
-                    ? foldBranch(purgedBranch, base)
-                        .thenCompose(
-                            fold ->
-                                store
-                                    .getCache()
-                                    .useEntry(key, entry -> applyPlan(entry, plan, fold)))
+                    ? foldBranch(purgedBranch, base).thenCompose(fold -> commitPlan(plan, fold))
                     : completedFuture(Outcome.SKIPPED));
+  }
+
+  private CompletableFuture<Outcome> commitPlan(PurgePlan plan, BranchFold fold) {
+    return readPurgedSteps(plan.boundaryId())
+        .thenCompose(
+            steps -> store.getCache().useEntry(key, entry -> applyPlan(entry, plan, fold, steps)));
+  }
+
+  /** A corrupt block, also of a losing branch, must not prevent the purge. */
+  private CompletableFuture<List<RepetitionRisk>> readPurgedSteps(TransitionId boundaryId) {
+    if (store.getContext().getDirectory().getFormatVersion() < FormatVersions.VERSION_5) {
+      return completedFuture(List.of());
+    }
+    return store
+        .readRows(key, rows -> stepReader.readPurgedSteps(rows, boundaryId))
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.DATA_LOSS
+                    ? completedFuture(List.of())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** A {@link TreeTruncation} has removed rows that this purge may have read. */
@@ -258,7 +278,7 @@ final class HistoryPurge {
   }
 
   private CompletableFuture<Outcome> applyPlan(
-      WorkflowEntry entry, PurgePlan plan, BranchFold fold) {
+      WorkflowEntry entry, PurgePlan plan, BranchFold fold, List<RepetitionRisk> purgedSteps) {
     Outcome failedPrecondition = checkPreconditions(entry);
     TransitionId boundaryId = plan.boundaryId();
     if (failedPrecondition != null) {
@@ -272,6 +292,7 @@ final class HistoryPurge {
     TransitionId oldBoundaryId = entry.getHead().getPurgeBoundaryId();
     if (TransitionIds.isAfter(boundaryId, oldBoundaryId)) {
       store.getHeads().advancePurgeBoundary(entry, boundaryState);
+      purgedSteps.forEach(step -> step.writeRow(session));
       if (boundaryState.getRun().getRunId().equals(entry.getState().getRun().getRunId())) {
         store.getWriter().removeStepsOfOtherRuns(entry);
       }

@@ -50,6 +50,7 @@ public final class PartitionRetention {
   public PartitionRetention(
       WorkflowStore store,
       BiFunction<String, TransitionId, AcknowledgementState> settlements,
+      PurgedStepReader stepReader,
       GroupRouter router,
       Topology topology) {
     int partitionCount = topology.getPartitionCount();
@@ -66,6 +67,7 @@ public final class PartitionRetention {
             store,
             settlements,
             tombstones,
+            stepReader,
             new MessageEffects(store, router, topology.getLocalNode().site(), partitionCount));
     this.heartbeats = new HeartbeatPurge(store, settlements);
   }

@@ -19,13 +19,16 @@ final class PurgeQueue implements RowSweep.RowHandler {
   private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
   private final TombstoneQueue tombstones;
   private final MessageEffects effects;
+  private final PurgedStepReader stepReader;
   private final RowSweep sweep;
 
   PurgeQueue(
       WorkflowStore store,
       BiFunction<String, TransitionId, AcknowledgementState> settlements,
       TombstoneQueue tombstones,
+      PurgedStepReader stepReader,
       MessageEffects effects) {
+    this.stepReader = stepReader;
     this.effects = effects;
     this.tombstones = tombstones;
     this.store = store;
@@ -65,7 +68,13 @@ final class PurgeQueue implements RowSweep.RowHandler {
   private CompletableFuture<Boolean> runPurge(WorkflowKey key, TransitionId id) {
     String namespaceId = key.namespaceId();
     return new HistoryPurge(
-            store, key, id, settled -> settlements.apply(namespaceId, settled), tombstones, effects)
+            store,
+            key,
+            id,
+            settled -> settlements.apply(namespaceId, settled),
+            tombstones,
+            stepReader,
+            effects)
         .purgeHistory()
         .thenApply(
             outcome -> {

@@ -382,6 +382,16 @@ public final class WorkflowRows {
     return value == null ? null : StoredRows.parseRow(WorkflowInput.parser(), value);
   }
 
+  public List<RepetitionRisk> readRepetitionRisks(int maxCount) {
+    KeyBuilder prefix = PartitionTable.REPETITION_RISK.startKey(key);
+    List<RepetitionRisk> risks = new ArrayList<>();
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> risks.add(RepetitionRisk.parseRow(key, value)) && risks.size() < maxCount);
+    return risks;
+  }
+
   /** Visits the rows of late signals and dropped inputs, until {@code visitor} returns false. */
   public void scanLateSignalRows(Predicate<WorkflowInput> visitor) {
     KeyBuilder prefix = PartitionTable.LATE_SIGNAL.startKey(key);
