@@ -127,6 +127,8 @@ public final class Coverage {
         "history.unpauses",
         winners,
         record -> record.getEvent().hasWorkflowExecutionUnpausedEventAttributes());
+    countActivities(winners);
+    addCount("history.ids-reused-after-expiry", hasDeleteRequest ? 0 : countReuses(winners));
     addCount("history.late-signals-delivered", countLateDeliveries(tree));
     countRecords("history.inputs", winners, TransitionRecord::hasInput);
     countRecords("history.inputs-reinjected", winners, record -> record.getInput().hasOriginId());
@@ -134,6 +136,45 @@ public final class Coverage {
         "history.signals-late",
         winners,
         record -> record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE);
+  }
+
+  private void countActivities(List<StoredTransition> winners) {
+    countRecords("activities.paused", winners, record -> record.getActivityModified().hasPause());
+    countRecords(
+        "activities.options-changed", winners, record -> record.getActivityModified().hasOptions());
+    countRecords(
+        "activities.started-under-a-limit",
+        winners,
+        record -> record.getActivityAttemptStarted().getPermitId() != 0);
+    // Only the second of two overlapping activities has a fairness key.
+    countRecords(
+        "activities.overlapping-with-a-key",
+        winners,
+        record ->
+            !record
+                .getEvent()
+                .getActivityTaskScheduledEventAttributes()
+                .getPriority()
+                .getFairnessKey()
+                .isEmpty());
+  }
+
+  /** Counts the runs that start after the deletion of the last run of their workflow ID. */
+  private static long countReuses(List<StoredTransition> branch) {
+    long reuseCount = 0;
+    String lastRunId = "";
+    boolean isDeleted = false;
+    for (StoredTransition transition : branch) {
+      for (TransitionRecord record : transition.getRecords()) {
+        if (record.hasRunStarted()) {
+          reuseCount += isDeleted ? 1 : 0;
+          lastRunId = record.getRunStarted().getRunId();
+          isDeleted = false;
+        }
+        isDeleted |= record.hasRunDeleted() && record.getRunDeleted().getRunId().equals(lastRunId);
+      }
+    }
+    return reuseCount;
   }
 
   private static long countLateDeliveries(WorkflowTree tree) {

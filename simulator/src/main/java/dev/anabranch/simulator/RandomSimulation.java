@@ -19,6 +19,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -50,6 +51,11 @@ public final class RandomSimulation {
 
   private static final int ARCHIVE_SEED_COUNT = 5;
 
+  /** Of 13 seeds, 5 limit the activity queue, pause activities and stop their workers. */
+  private static final int SEEDS_PER_QUEUE_CYCLE = 13;
+
+  private static final int QUEUE_SEED_COUNT = 5;
+
   private final VirtualEnvironment environment;
   private final Scheduler scheduler;
   private final SplittableRandom random;
@@ -58,6 +64,7 @@ public final class RandomSimulation {
   private boolean allowsShortTombstoneRetention = true;
   private boolean reclaimsTombstones;
   private boolean usesWorkerVersioning;
+  private boolean injectsFaults = true;
 
   public RandomSimulation(long seed) {
     this.environment = new VirtualEnvironment(seed, HistoryExtents.LAYOUT.prefixLength());
@@ -77,6 +84,13 @@ public final class RandomSimulation {
   /** Adds versioned workers, and changes of their routing, to the seed's workload. */
   public void enableWorkerVersioning() {
     usesWorkerVersioning = true;
+  }
+
+  /**
+   * Injects no fault, always adds {@link TaskQueueLoad}, and checks {@link IdlePollerInvariant}.
+   */
+  public void disableFaults() {
+    injectsFaults = false;
   }
 
   /** Call it after {@link #run}. */
@@ -120,7 +134,7 @@ public final class RandomSimulation {
       archive.start();
     }
     Duration retryPeriod = reclaimsTombstones ? SHORT_RETRY_PERIOD : RETRY_PERIOD;
-    WorkerPool workers = new WorkerPool(scenario, namespaces);
+    WorkerPool workers = new WorkerPool(scenario, namespaces, coverage);
     List<Workload> workloads =
         namespaces.stream()
             .map(namespace -> new Workload(scenario, namespace, retryPeriod))
@@ -130,29 +144,24 @@ public final class RandomSimulation {
       new VersionChanges(scenario).start();
     }
     workloads.forEach(Workload::start);
-    if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
-      new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
-    }
-    if (options.seed() % 4 >= 2) {
-      new RelatedWorkflowLoad(scenario, workloads.getFirst(), options.seed() % 3 == 0).start();
-    }
-    if (options.seed() % 7 < CONTROL_SEEDS_PER_SEVEN) {
-      new ControlLoad(scenario, workloads.getFirst()).start();
-      new OperatorLoad(scenario, workloads.getFirst()).start();
-    }
+    startOptionalLoads(scenario, workloads.getFirst());
+    Optional<TaskQueueLoad> queueLoad = startQueueLoad(scenario, workloads.getFirst(), workers);
     if (reclaimsTombstones) {
       faults.disableLargeClockShifts();
     }
-    faults.start();
+    if (injectsFaults) {
+      faults.start();
+    }
     checkBacklogPeriodically(scenario, 0);
     scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45) + (reclaimsTombstones ? 30 : 0)));
 
     faults.stop();
     workloads.forEach(Workload::stop);
-    if (options.seed() % SEEDS_PER_REPLACEMENT_SEED == 0) {
+    queueLoad.ifPresent(TaskQueueLoad::startCleanup);
+    if (injectsFaults && options.seed() % SEEDS_PER_REPLACEMENT_SEED == 0) {
       new MajorityReplacement(scenario, coverage).replaceNodes();
     }
-    if (random.nextInt(3) == 0) {
+    if (injectsFaults && random.nextInt(3) == 0) {
       new PartialOutage(scenario, coverage).checkProgress(namespaces, options);
     }
     sendAwaitedSignals(scenario);
@@ -167,6 +176,33 @@ public final class RandomSimulation {
       scenario.finish();
     } while (!findOpenTrees(scenario).isEmpty());
     countCoverage(scenario);
+  }
+
+  private void startOptionalLoads(Scenario scenario, Workload workload) {
+    long seed = scheduler.getSeed();
+    if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
+      new LoadBursts(scenario, namespaces.getFirst(), workload, coverage).start();
+    }
+    if (seed % 4 >= 2) {
+      new RelatedWorkflowLoad(scenario, workload, seed % 3 == 0).start();
+    }
+    if (seed % 7 < CONTROL_SEEDS_PER_SEVEN) {
+      new ControlLoad(scenario, workload).start();
+      new OperatorLoad(scenario, workload).start();
+    }
+  }
+
+  private Optional<TaskQueueLoad> startQueueLoad(
+      Scenario scenario, Workload workload, WorkerPool workers) {
+    if (injectsFaults && scheduler.getSeed() % SEEDS_PER_QUEUE_CYCLE >= QUEUE_SEED_COUNT) {
+      return Optional.empty();
+    }
+    TaskQueueLoad load = new TaskQueueLoad(scenario, workload, workers, coverage);
+    load.start();
+    if (!injectsFaults) {
+      new IdlePollerInvariant(scenario, workers, load::getLimits, coverage).checkPeriodically();
+    }
+    return Optional.of(load);
   }
 
   private void countCoverage(Scenario scenario) {

@@ -4,9 +4,12 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.SimulatedWorker;
 import dev.anabranch.simulator.worker.WorkerOptions;
+import io.temporal.api.enums.v1.TaskQueueType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** The workers of a random simulation: one or two of random SDKs per site and namespace. */
@@ -14,11 +17,14 @@ final class WorkerPool {
   private final Scenario scenario;
   private final SplittableRandom random;
   private final List<Member> members = new ArrayList<>();
+  private final Set<Member> stoppedMembers = new LinkedHashSet<>();
   private final List<String> namespaces;
+  private final Coverage coverage;
 
   private record Member(SimulatedWorker worker, String namespace) {}
 
-  WorkerPool(Scenario scenario, List<String> namespaces) {
+  WorkerPool(Scenario scenario, List<String> namespaces, Coverage coverage) {
+    this.coverage = coverage;
     this.scenario = scenario;
     this.namespaces = namespaces;
     this.random = scenario.getScheduler().splitRandom();
@@ -29,9 +35,28 @@ final class WorkerPool {
   }
 
   void replaceWorker() {
-    Member member = members.remove(random.nextInt(members.size()));
-    member.worker().kill();
-    startWorker(scenario.getSite(member.worker().getSite()), member.namespace());
+    replaceMember(members.get(random.nextInt(members.size())));
+  }
+
+  /** Kills every worker. */
+  void stopWorkers() {
+    members.forEach(member -> member.worker().kill());
+    stoppedMembers.addAll(members);
+  }
+
+  void restartStoppedWorkers() {
+    List.copyOf(stoppedMembers).forEach(this::replaceMember);
+  }
+
+  /** Returns whether a worker at {@code site} has waited for a task since {@code timeNanos}. */
+  boolean hasPollSince(SimulatedSite site, TaskQueueType type, long timeNanos) {
+    return members.stream()
+        .filter(member -> member.namespace().equals(Scenario.NAMESPACE))
+        .filter(member -> !stoppedMembers.contains(member))
+        .map(Member::worker)
+        .anyMatch(
+            worker ->
+                worker.getSite().equals(site.getName()) && worker.hasPollSince(type, timeNanos));
   }
 
   void moveWorker(SimulatedSite site) {
@@ -50,10 +75,18 @@ final class WorkerPool {
   }
 
   void endTaskFailures() {
+    restartStoppedWorkers();
     for (Member member : members) {
       member.worker().setTaskFailureProbability(0);
       member.worker().setActivityPollDelay(Duration.ZERO);
     }
+  }
+
+  private void replaceMember(Member member) {
+    members.remove(member);
+    stoppedMembers.remove(member);
+    member.worker().kill();
+    startWorker(scenario.getSite(member.worker().getSite()), member.namespace());
   }
 
   private void startMissingWorkers() {
@@ -88,6 +121,7 @@ final class WorkerPool {
           () -> WeightedChoice.drawUniformly(random, scenario.getSites()).getBalancer());
     }
     if (random.nextInt(4) == 0) {
+      coverage.addCount("workers.slow", 1);
       worker.setActivityPollDelay(Duration.ofMillis(random.nextInt(1500)));
     }
     members.add(new Member(worker, namespace));

@@ -2,9 +2,13 @@ package dev.anabranch.simulator.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.simulator.client.CallRecord;
 import dev.anabranch.simulator.ledger.StoredTransition;
@@ -12,14 +16,12 @@ import dev.anabranch.simulator.ledger.WorkflowTree;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** A request whose last attempt was refused for good has no effect on the winning branch. */
 final class FinalRefusalInvariant implements Invariant {
   private final WriteLog writes;
-  private final Set<String> inputIdsOfDeliveryCalls = new HashSet<>();
+  private final ListMultimap<String, CallRecord> deliveriesByInputId = ArrayListMultimap.create();
 
   FinalRefusalInvariant(WriteLog writes) {
     this.writes = writes;
@@ -28,7 +30,7 @@ final class FinalRefusalInvariant implements Invariant {
   @Override
   public void observeCall(CallRecord call) {
     if (call.request() instanceof DeliverLateSignalRequest delivery) {
-      inputIdsOfDeliveryCalls.add(delivery.getInputId());
+      deliveriesByInputId.put(delivery.getInputId(), call);
     }
   }
 
@@ -73,7 +75,7 @@ final class FinalRefusalInvariant implements Invariant {
       verify(
           !tree.getWinningTip().descendsFrom(effect)
               || isForgotten(write, effect, refusal)
-              || isLaterDelivery(effect, refusal),
+              || isLaterDelivery(write, effect, refusal),
           "%s applies the refused %s, whose attempts were %s",
           effect,
           write,
@@ -96,12 +98,34 @@ final class FinalRefusalInvariant implements Invariant {
   }
 
   /** The stranded attempt of a refused signal is late, and an operator can deliver it. */
-  private boolean isLaterDelivery(StoredTransition effect, CallRecord refusal) {
-    return effect.getCommitNanos() > refusal.endNanos()
-        && effect.getRecords().stream()
-            .map(TransitionRecord::getInput)
-            .filter(input -> input.getOriginId().equals(effect.getId()))
-            .anyMatch(input -> inputIdsOfDeliveryCalls.contains(input.getInputId()));
+  private boolean isLaterDelivery(ClientWrite write, StoredTransition effect, CallRecord refusal) {
+    if (write.kind() != ClientWrite.Kind.SIGNAL || effect.getCommitNanos() <= refusal.endNanos()) {
+      return false;
+    }
+    return effect.getRecords().stream()
+        .filter(record -> WriteLog.getWriteId(record).equals(write.id()))
+        .map(TransitionRecord::getInput)
+        .filter(input -> input.getOriginId().equals(effect.getId()))
+        .map(InputReceipt::getInputId)
+        .filter(inputId -> isRecordedAsLate(effect, inputId))
+        .flatMap(inputId -> deliveriesByInputId.get(inputId).stream())
+        .anyMatch(delivery -> canHaveCaused(delivery, effect));
+  }
+
+  private static boolean isRecordedAsLate(StoredTransition tip, String inputId) {
+    return tip.getBranch().stream()
+        .flatMap(transition -> transition.getRecords().stream())
+        .map(TransitionRecord::getInput)
+        .filter(input -> input.getInputId().equals(inputId))
+        .anyMatch(input -> input.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE);
+  }
+
+  /** Only a call with an unknown outcome can take effect after its end. */
+  private static boolean canHaveCaused(CallRecord call, StoredTransition effect) {
+    return !isRefusal(call)
+        && !claimsNoEffect(call)
+        && call.startNanos() <= effect.getCommitNanos()
+        && (call.error() != null || effect.getCommitNanos() <= call.endNanos());
   }
 
   private static boolean isLaterCall(StoredTransition effect, CallRecord refusal) {

@@ -9,11 +9,13 @@ import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.simulator.client.CallRecord;
 import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.environment.Scheduler;
 import dev.anabranch.simulator.ledger.StoredTransition;
 import dev.anabranch.simulator.ledger.TransitionLedger;
+import dev.anabranch.simulator.ledger.WorkflowTree;
 import dev.anabranch.simulator.worker.WorkerListener;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -37,6 +39,7 @@ public final class InvariantMonitor implements WorkerListener {
   private final ElectionSafetyInvariant electionInvariant = new ElectionSafetyInvariant();
   private final ReplicaAgreementInvariant agreementInvariant = new ReplicaAgreementInvariant();
   private final MultiSiteInvariant multiSiteInvariant;
+  private final StateFoldInvariant foldInvariant;
   private final BacklogInvariant backlogInvariant;
   private final List<String> sites;
   private final Set<String> intactSites;
@@ -53,7 +56,7 @@ public final class InvariantMonitor implements WorkerListener {
     this.ledger = new TransitionLedger(scheduler);
     this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger, relays);
     this.multiSiteInvariant = new MultiSiteInvariant(ledger, sites);
-    StateFoldInvariant foldInvariant = new StateFoldInvariant(ledger);
+    this.foldInvariant = new StateFoldInvariant(ledger);
     this.backlogInvariant = new BacklogInvariant(foldInvariant);
     this.invariants =
         Lists.newArrayList(
@@ -88,6 +91,10 @@ public final class InvariantMonitor implements WorkerListener {
 
   public TransitionLedger getLedger() {
     return ledger;
+  }
+
+  public WorkflowState getWinningState(WorkflowTree tree) {
+    return foldInvariant.getState(tree.getWorkflowId(), tree.getWinningTip().getId());
   }
 
   public EventCounter getEventCounter() {

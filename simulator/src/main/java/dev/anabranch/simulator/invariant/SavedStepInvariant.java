@@ -6,6 +6,7 @@ import static com.google.common.base.Verify.verifyNotNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.transition.ActivityModified;
 import dev.anabranch.protocol.transition.Confirmation;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -39,7 +40,8 @@ final class SavedStepInvariant implements Invariant {
       MultimapBuilder.hashKeys().arrayListValues().build();
   private final ListMultimap<Long, StoredTransition> startsByStep =
       MultimapBuilder.hashKeys().arrayListValues().build();
-  private final Set<Long> releasedSteps = new HashSet<>();
+  private final ListMultimap<Long, StoredTransition> releasesByStep =
+      MultimapBuilder.hashKeys().arrayListValues().build();
   private final ListMultimap<Long, StoredTransition> changesByStep =
       MultimapBuilder.hashKeys().arrayListValues().build();
 
@@ -82,10 +84,9 @@ final class SavedStepInvariant implements Invariant {
         failuresByStep.put(step.getScheduledStepsHash(), transition);
       } else if (record.hasActivityAttemptReleased()) {
         long scheduledEventId = record.getActivityAttemptReleased().getScheduledEventId();
-        releasedSteps.add(getEvent(transition, index, scheduledEventId).getScheduledStepsHash());
-      } else if (record.hasActivityModified()
-          && transition.getTransition().getConfirmation()
-              != Confirmation.CONFIRMATION_UNSPECIFIED) {
+        releasesByStep.put(
+            getEvent(transition, index, scheduledEventId).getScheduledStepsHash(), transition);
+      } else if (isOperatorChange(transition, record)) {
         long scheduledEventId = record.getActivityModified().getScheduledEventId();
         changesByStep.put(
             getEvent(transition, index, scheduledEventId).getScheduledStepsHash(), transition);
@@ -126,8 +127,9 @@ final class SavedStepInvariant implements Invariant {
 
   /**
    * A branch continues with its own attempts if it has started one, or an operator has changed the
-   * activity, since its fork from a failure. A site keeps only the last failure of a step, so an
-   * earlier one is superseded once an attempt has started under a later version.
+   * activity, since its fork from a failure. A released attempt does not count. A site keeps only
+   * the last failure of a step, so an earlier one is superseded once an attempt has started under a
+   * later version.
    */
   private void checkNotFailed(StoredTransition dispatch, RunEvent step) {
     long stepHash = step.getScheduledStepsHash();
@@ -141,7 +143,7 @@ final class SavedStepInvariant implements Invariant {
       Predicate<StoredTransition> isOwn =
           other -> dispatch.descendsFrom(other) && !failure.descendsFrom(other);
       verify(
-          starts.stream().anyMatch(isOwn)
+          hasUnreleasedStart(dispatch, stepHash, isOwn)
               || changesByStep.get(stepHash).stream().anyMatch(isOwn)
               || (failures.stream().anyMatch(isLater) && starts.stream().anyMatch(isLater)),
           "%s starts %s, although %s stores its failure in %s",
@@ -152,20 +154,44 @@ final class SavedStepInvariant implements Invariant {
     }
   }
 
+  /** Returns whether {@code tip} has such a start whose attempt it has not released. */
+  private boolean hasUnreleasedStart(
+      StoredTransition tip, long stepHash, Predicate<StoredTransition> startFilter) {
+    List<StoredTransition> starts =
+        startsByStep.get(stepHash).stream().filter(tip::descendsFrom).toList();
+    Set<StoredTransition> releasedStarts = new HashSet<>();
+    for (StoredTransition release : releasesByStep.get(stepHash)) {
+      if (tip.descendsFrom(release)) {
+        starts.reversed().stream()
+            .filter(start -> release.descendsFrom(start) && !start.equals(release))
+            .findFirst()
+            .ifPresent(releasedStarts::add);
+      }
+    }
+    return starts.stream().filter(startFilter).anyMatch(start -> !releasedStarts.contains(start));
+  }
+
+  /** A postponement sets only the retry time, and can share a control operation's transition. */
+  private static boolean isOperatorChange(StoredTransition transition, TransitionRecord record) {
+    return transition.getTransition().getConfirmation() != Confirmation.CONFIRMATION_UNSPECIFIED
+        && !record.getActivityModified().toBuilder()
+            .clearScheduledEventId()
+            .clearRetryTimeMillis()
+            .build()
+            .equals(ActivityModified.getDefaultInstance());
+  }
+
   /** A released attempt has reached no worker, and leaves no trace in the state. */
   private void checkSalvagedFailure(StoredTransition salvage, RunEvent step, StepReceipt receipt) {
     StoredTransition origin = salvage.getTree().findTransition(receipt.getResultOriginId());
-    if (origin == null || releasedSteps.contains(step.getScheduledStepsHash())) {
-      return;
-    }
-    for (StoredTransition start : startsByStep.get(step.getScheduledStepsHash())) {
-      verify(
-          !salvage.descendsFrom(start) || origin.descendsFrom(start),
-          "%s ends the attempt of %s with the failure of %s, whose branch lacks that attempt",
-          salvage,
-          start,
-          origin);
-    }
+    verify(
+        origin == null
+            || !hasUnreleasedStart(
+                salvage, step.getScheduledStepsHash(), start -> !origin.descendsFrom(start)),
+        "%s ends an attempt of %s with the failure of %s, whose branch lacks that attempt",
+        salvage,
+        step,
+        origin);
   }
 
   /** A simulated worker's result starts with its input and "@". */

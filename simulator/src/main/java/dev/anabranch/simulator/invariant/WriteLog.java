@@ -131,7 +131,7 @@ final class WriteLog implements Invariant {
   }
 
   /** Returns the {@link ClientWrite#id} of the write that {@code record} applies, if any. */
-  private static String getWriteId(TransitionRecord record) {
+  static String getWriteId(TransitionRecord record) {
     HistoryEvent event = record.hasBufferedEvent() ? record.getBufferedEvent() : record.getEvent();
     return switch (event.getEventType()) {
       case EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED ->

@@ -6,6 +6,7 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.api.frontend.CallHeaders;
 import dev.anabranch.server.node.Node;
 import dev.anabranch.server.partition.store.HistoryExtents;
@@ -118,6 +119,11 @@ public final class Scenario {
 
   public TransitionLedger getLedger() {
     return monitor.getLedger();
+  }
+
+  /** Returns the fold of the winning branch of {@code tree}. */
+  public WorkflowState getWinningState(WorkflowTree tree) {
+    return monitor.getWinningState(tree);
   }
 
   public EventCounter getEventCounter() {

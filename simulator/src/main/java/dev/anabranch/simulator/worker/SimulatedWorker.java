@@ -6,11 +6,14 @@ import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.client.SiteBalancer;
 import dev.anabranch.simulator.environment.Scheduler;
 import io.grpc.MethodDescriptor;
+import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,7 +28,17 @@ public final class SimulatedWorker {
   private final ActivityExecutor activityExecutor;
   private final WorkflowExecutor workflowExecutor;
   private final ApiChannel channel;
+  private final List<OpenPoll> openPolls = new ArrayList<>();
   private Duration activityPollDelay = Duration.ZERO;
+
+  private record OpenPoll(Message request, long startNanos) {
+    boolean isForNormalQueue(TaskQueueType type) {
+      return request instanceof PollWorkflowTaskQueueRequest poll
+          ? type == TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW
+              && poll.getTaskQueue().equals(RequestFactory.TASK_QUEUE)
+          : type == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
+    }
+  }
 
   private SimulatedWorker(
       WorkerContext context, WorkerOptions options, String identity, SiteBalancer site) {
@@ -76,6 +89,12 @@ public final class SimulatedWorker {
   /** Waits for {@code delay} after each activity task before the next poll, so that tasks wait. */
   public void setActivityPollDelay(Duration delay) {
     activityPollDelay = delay;
+  }
+
+  /** Returns whether a poll of the normal queue has been open since {@code timeNanos}. */
+  public boolean hasPollSince(TaskQueueType type, long timeNanos) {
+    return openPolls.stream()
+        .anyMatch(poll -> poll.isForNormalQueue(type) && poll.startNanos() <= timeNanos);
   }
 
   /** Ends the process. Its polls are cancelled and its running tasks never report. */
@@ -133,9 +152,12 @@ public final class SimulatedWorker {
       MethodDescriptor<Q, R> method, Q request, Consumer<R> taskHandler) {
     Runnable pollAgain = () -> pollRepeatedly(method, request, taskHandler);
     Scheduler scheduler = context.scheduler();
+    OpenPoll poll = new OpenPoll(request, scheduler.getNowNanos());
+    openPolls.add(poll);
     scheduler.handleOutcome(
         channel.call(method, request, POLL_TIMEOUT),
         task -> {
+          openPolls.remove(poll);
           taskHandler.accept(task);
           if (request instanceof PollActivityTaskQueueRequest && activityPollDelay.isPositive()) {
             scheduler.schedule(activityPollDelay, pollAgain);
@@ -143,6 +165,9 @@ public final class SimulatedWorker {
             pollAgain.run();
           }
         },
-        _ -> scheduler.schedule(POLL_BACKOFF, pollAgain));
+        _ -> {
+          openPolls.remove(poll);
+          scheduler.schedule(POLL_BACKOFF, pollAgain);
+        });
   }
 }

@@ -27,6 +27,10 @@ final class RandomSimulationTest {
   private static final int MAX_THREAD_COUNT = 4;
   private static final List<String> EXPECTED_COUNTS =
       List.of(
+          "activities.options-changed",
+          "activities.overlapping-with-a-key",
+          "activities.paused",
+          "activities.started-under-a-limit",
           "archive.verified-runs",
           "calls.batches",
           "calls.queries",
@@ -38,7 +42,9 @@ final class RandomSimulationTest {
           "history.failbacks",
           "history.forks",
           "history.heartbeats-purged",
+          "history.ids-reused-after-expiry",
           "history.inputs-reinjected",
+          "history.late-signals-delivered",
           "history.operations-discarded",
           "history.rebuilds",
           "history.resets",
@@ -54,7 +60,9 @@ final class RandomSimulationTest {
           "server.checkpoints",
           "server.disk-cache-hits",
           "server.packed-bytes",
-          "server.tasks-from-backlog");
+          "server.tasks-from-backlog",
+          "workers.absences",
+          "workers.slow");
 
   @Test
   void fixedSeedsAndEverySeedThatEverFailedPassAndExerciseEachFeature() throws IOException {
