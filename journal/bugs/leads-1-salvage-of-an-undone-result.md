@@ -55,3 +55,14 @@ on its way to B, so the held signal would make another workflow's own timeout fi
 ## Earlier formats
 
 A failure that was written before format version 3 has no step key. A rebuild [derives it](ac-4-step-of-an-earlier-format-not-salvaged.md).
+
+## A further attempt
+
+Two more rules were examined. The first is built, for another bug.
+
+| Rule | Result |
+| --- | --- |
+| A re-injected signal [waits for the lost steps before it](signal-overtakes-a-step.md) | It covers the narrow variant above if no timer lies between the step and its compensation, as after a failed charge. With a timer it does not apply |
+| Fire an overdue timer before any new signal, so that the winner reaches the compensation | Not built. Both events reach one workflow task, and workflow code that finds its condition true ships anyway. Separating them would delay an acknowledged signal until a worker has run, also for workflow 1. A timer that the winner starts again is not overdue |
+
+The two workflows above still give the server equal records, so the expected failure stays.

@@ -18,10 +18,12 @@ import dev.anabranch.engine.signal.RefusedSignals;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.RollbackTermination;
+import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.engine.timer.TimerHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -119,6 +121,21 @@ public final class ReinjectionHandler {
   }
 
   /**
+   * Restores what preceded {@code signal} on its branch and needs no workflow code: fires the
+   * timers that were due then, and replaces a task whose worker can have died with the old site.
+   */
+  public static void prepareSignal(Decision decision, WorkflowInput signal) {
+    if (!decision.hasOpenRun()) {
+      return;
+    }
+    WorkflowTaskFailures.replaceTaskOfEarlierVersion(
+        decision, signal.getReceipt().getOriginId().getFailoverVersion());
+    if (TimerHandler.fireTimersDueBy(decision, Times.toMillis(signal.getEvent().getEventTime()))) {
+      WorkflowTaskScheduler.notifyWorkflow(decision);
+    }
+  }
+
+  /**
    * Delivers {@code input} if it is a signal that a run can receive, and records what has become of
    * it otherwise.
    *
@@ -165,7 +182,7 @@ public final class ReinjectionHandler {
         && !StartHandler.terminatesOpenRun(input.getReceipt().getStart());
   }
 
-  private static boolean isClientSignal(WorkflowInput input) {
+  public static boolean isClientSignal(WorkflowInput input) {
     return isSignal(input) && !InputIds.isBetweenWorkflows(input.getReceipt().getInputId());
   }
 

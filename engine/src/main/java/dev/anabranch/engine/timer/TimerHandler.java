@@ -83,9 +83,15 @@ public final class TimerHandler {
 
   /** Fires the timers that are due, earliest first. Returns whether there were any. */
   public static boolean fireDueTimers(Decision decision) {
+    return fireTimersDueBy(decision, decision.getTimeMillis());
+  }
+
+  /** Like {@link #fireDueTimers}, for those that were also due at {@code timeMillis}. */
+  public static boolean fireTimersDueBy(Decision decision, long timeMillis) {
+    long maxFireTimeMillis = Math.min(timeMillis, decision.getTimeMillis());
     List<PendingTimer> dueTimers =
         decision.getRun().getTimersList().stream()
-            .filter(timer -> timer.getFireTimeMillis() <= decision.getTimeMillis())
+            .filter(timer -> timer.getFireTimeMillis() <= maxFireTimeMillis)
             .sorted(Comparator.comparingLong(PendingTimer::getFireTimeMillis))
             .toList();
     for (PendingTimer timer : dueTimers) {

@@ -18,7 +18,9 @@ import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.testing.Commands;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.state.PendingTimer;
 import dev.anabranch.protocol.state.TaskToken;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -44,6 +46,23 @@ class ReinjectionTest {
     assertThat(winner.getSignalNames()).containsExactly("retried", "stranded");
     assertThat(winner.getEvent(4).getWorkflowTaskFailedEventAttributes().getCause())
         .isEqualTo(WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
+  }
+
+  @Test
+  void firesOnlyTheTimersThatWereDueBeforeTheSignal() {
+    loser.completeTask(Commands.startTimer("earlier", 1_000), Commands.startTimer("later", 5_000));
+    TestBranch winner = loser.fork();
+    loser.advanceTime(2_000);
+    loser.signal("stranded");
+    winner.advanceClock(9_000);
+
+    winner.execute(
+        decision -> ReinjectionHandler.prepareSignal(decision, loser.getInputs().getLast()));
+
+    assertThat(winner.getRun().getTimersList())
+        .extracting(PendingTimer::getTimerId)
+        .containsExactly("later");
+    assertThat(winner.getRun().hasWorkflowTask()).isTrue();
   }
 
   @Test

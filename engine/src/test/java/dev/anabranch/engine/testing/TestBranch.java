@@ -298,6 +298,11 @@ public final class TestBranch {
     execute(DeadlineHandler::fireDueDeadlines);
   }
 
+  /** Like {@link #advanceTime}, at a site that has yet to fire the deadlines. */
+  public void advanceClock(long millis) {
+    nowMillis += millis;
+  }
+
   /** Accounts for the inputs that {@code loser} has and this branch lacks. */
   public List<InputDisposition> reinjectFrom(TestBranch loser) {
     return reinjectFrom(loser, /* lossVersion= */ 0);

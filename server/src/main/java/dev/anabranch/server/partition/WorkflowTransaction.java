@@ -174,6 +174,11 @@ public final class WorkflowTransaction {
         && !SalvageHandler.listAwaitedResults(decision.getState(), entry.getLostSteps()).isEmpty();
   }
 
+  /** Returns whether a losing branch had an unused outcome of that step before this decision. */
+  public boolean hasLostOutcome(long stepKey) {
+    return entry.getSalvageableStepsByKey().containsKey(stepKey);
+  }
+
   /** Salvages the outcomes that preceded {@code originId}, that of the first pending input. */
   public void salvageStepsBefore(TransitionId originId) {
     if (entry.hasSalvageableSteps()) {

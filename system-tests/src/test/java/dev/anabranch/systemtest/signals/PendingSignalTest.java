@@ -14,7 +14,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of stranded signals among salvaged results, and before the close of their run. */
 class PendingSignalTest extends StrandedTailFixture {
@@ -40,11 +39,7 @@ class PendingSignalTest extends StrandedTailFixture {
     assertThat(listInputsAndResults(west)).endsWith(SIGNAL, SIGNAL, RESULT, SIGNAL, RESULT, SIGNAL);
   }
 
-  /** The server cannot tell whether the winner will reach the step, or needs the signal first. */
   @Test
-  @ExpectedToFail(
-      value = "A re-injected signal overtakes the step that preceded it",
-      withExceptions = AssertionError.class)
   void signalFollowsAnEarlierResultOfAStepThatTheWinnerHasNotScheduled() {
     runCharge(east, "x");
     sendSignal(east, "ship");

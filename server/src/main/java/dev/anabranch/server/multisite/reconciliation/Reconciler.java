@@ -45,6 +45,7 @@ final class Reconciler {
   private final LeaderSession session;
   private final DirtyWorkflows dirtyWorkflows;
   private final PendingInputs pendingInputs;
+  private final SignalHolds signalHolds;
   private final BacklogGauges gauges;
   private final ReinjectionWindow window;
   private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
@@ -61,12 +62,13 @@ final class Reconciler {
     this.window = new ReinjectionWindow(store);
     this.dirtyWorkflows =
         new DirtyWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
+    this.signalHolds = new SignalHolds(store, dirtyWorkflows::enqueueWorkflow);
   }
 
   void start() {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
     store.setPendingInputDrainer(
-        snapshot -> Reinjection.drainBeforeClose(store, pendingInputs, snapshot));
+        snapshot -> Reinjection.drainBeforeClose(store, pendingInputs, signalHolds, snapshot));
     store.addDecisionHook(
         update -> {
           if (update.awaitsOmittedResult()) {
@@ -76,6 +78,7 @@ final class Reconciler {
             dirtyWorkflows.prioritizeWorkflow(update.getKey());
           }
         });
+    store.addDecisionHook(signalHolds::observeDecision);
     store.addStateListener((change, _) -> window.recordChange(change));
     store.getWriteLease().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
     dirtyWorkflows.scanDirtyFlags();
@@ -158,7 +161,7 @@ final class Reconciler {
                     key,
                     () ->
                         Reinjection.drainInputs(
-                            store, pendingInputs, key, tipId, this::salvageAndClearDirtyFlag)))
+                            store, pendingInputs, signalHolds, key, tipId, this::salvageAndClearDirtyFlag)))
         .thenRun(gauges::scheduleRecount);
   }
 
@@ -303,6 +306,7 @@ final class Reconciler {
     if (entry.getHead().getReconciling()) {
       store.getHeads().clearDirtyFlag(entry);
       pendingInputs.evictWorkflow(entry.getKey());
+      signalHolds.removeWorkflow(entry.getKey());
     }
   }
 }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Reinjection {
   private final WorkflowStore store;
   private final PendingInputs pendingInputs;
+  private final SignalHolds holds;
   private final WorkflowKey key;
   private final boolean precedesClose;
   private final EndAction endAction;
@@ -61,6 +62,7 @@ final class Reinjection {
   private Reinjection(
       WorkflowStore store,
       PendingInputs pendingInputs,
+      SignalHolds holds,
       WorkflowKey key,
       TransitionId tipId,
       boolean precedesClose,
@@ -69,6 +71,7 @@ final class Reinjection {
     this.precedesClose = precedesClose;
     this.store = store;
     this.pendingInputs = pendingInputs;
+    this.holds = holds;
     this.key = key;
     this.endAction = endAction;
   }
@@ -77,22 +80,28 @@ final class Reinjection {
   static CompletableFuture<Void> drainInputs(
       WorkflowStore store,
       PendingInputs pendingInputs,
+      SignalHolds holds,
       WorkflowKey key,
       TransitionId tipId,
       EndAction endAction) {
     Reinjection reinjection =
-        new Reinjection(store, pendingInputs, key, tipId, /* precedesClose= */ false, endAction);
+        new Reinjection(
+            store, pendingInputs, holds, key, tipId, /* precedesClose= */ false, endAction);
     reinjection.runStep(Step.READ_PAGE, completedFuture(null));
     return reinjection.result;
   }
 
   /** See {@link PendingInputDrainer}. The dirty flag stays, and another pass can run meanwhile. */
   static CompletableFuture<Void> drainBeforeClose(
-      WorkflowStore store, PendingInputs pendingInputs, WorkflowSnapshot snapshot) {
+      WorkflowStore store,
+      PendingInputs pendingInputs,
+      SignalHolds holds,
+      WorkflowSnapshot snapshot) {
     Reinjection reinjection =
         new Reinjection(
             store,
             pendingInputs,
+            holds,
             snapshot.key(),
             snapshot.state().getTipId(),
             /* precedesClose= */ true,
@@ -184,7 +193,12 @@ final class Reinjection {
                 lookup,
                 update ->
                     ReinjectionDecision.reinjectInputs(
-                        store.getContext(), update, absentInputs, history, precedesClose));
+                        store.getContext(),
+                        update,
+                        absentInputs,
+                        history,
+                        precedesClose,
+                        signal -> holds.tryHoldSignal(entry, update.getDecision(), signal)));
     // A switch that loses only these copies also writes their rows again.
     knownTipId = entry.getTree().getWinningTipId();
     List<WorkflowInput> remainingInputs = deletePresentRows(entry, lookup, absentInputs);
@@ -192,12 +206,13 @@ final class Reinjection {
     if (remainingInputs.isEmpty()) {
       return decision.thenCombine(finishPage(entry, lookup, page), (_, step) -> step);
     }
+    holds.deferLastOutcome(entry);
     return decision.thenApply(
         outcome ->
             switch (outcome) {
               case COMPLETED -> Step.READ_PAGE;
               case REQUIRES_HISTORY -> Step.READ_PAGE_AND_HISTORY;
-              case BUFFER_FULL -> Step.FINISH;
+              case BUFFER_FULL, HELD -> Step.FINISH;
             });
   }
 

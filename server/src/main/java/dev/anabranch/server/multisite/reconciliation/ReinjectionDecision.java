@@ -25,6 +25,7 @@ import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Accounts for consecutive pending inputs of one workflow in one transition (R7). */
@@ -35,7 +36,9 @@ final class ReinjectionDecision {
     /** The next input reopens the current run, and needs its events. */
     REQUIRES_HISTORY,
     /** The next input would fail the workflow task that is closing the chain. */
-    BUFFER_FULL
+    BUFFER_FULL,
+    /** The next input is a signal that {@link SignalHolds} keeps pending. */
+    HELD
   }
 
   private ReinjectionDecision() {}
@@ -43,13 +46,15 @@ final class ReinjectionDecision {
   /**
    * @param history the current run's events, if an earlier decision has required them
    * @param precedesClose whether the started workflow task awaits this decision
+   * @param holdCheck returns whether a signal must stay pending
    */
   static Outcome reinjectInputs(
       PartitionContext context,
       WorkflowTransaction update,
       List<WorkflowInput> inputs,
       @Nullable RunHistory history,
-      boolean precedesClose) {
+      boolean precedesClose,
+      Predicate<WorkflowInput> holdCheck) {
     Decision decision = update.getDecision();
     WorkflowKey key = update.getKey();
     long lossVersion =
@@ -74,6 +79,12 @@ final class ReinjectionDecision {
         closedRun = history.toResetBase();
       }
       update.salvageStepsBefore(input.getReceipt().getOriginId());
+      if (!precedesClose && ReinjectionHandler.isClientSignal(input)) {
+        ReinjectionHandler.prepareSignal(decision, input);
+        if (holdCheck.test(input)) {
+          return Outcome.HELD;
+        }
+      }
       if (precedesClose && overflowsBuffer(decision.getRun(), input)) {
         return Outcome.BUFFER_FULL;
       }

@@ -1,0 +1,26 @@
+# A re-injected signal overtook the steps before it
+
+- **Found by** independent testers (models), as the rest of [s-1](s-1-update-overtakes-salvaged-results.md).
+- **Symptom.** The old site runs a step that requests an approval, and accepts the signal `approved`. The winner gets the signal first, and then the salvaged result.
+  Code that clears its flag before the request loses the signal, and nobody sends it again, because the step does not run again.
+- **Cause.** An outcome waited for earlier signals, but no signal waited for earlier steps.
+- **Fix.** `SignalHolds` keeps a signal pending while the winner has a workflow task and lacks a lost step that was scheduled before the signal. Each task that schedules such a step continues the wait.
+  The last outcome is salvaged in the decision that re-injects the signal, so that no task sees one without the other. A pending timer that was due when the signal was accepted fires first.
+- **What the earlier attempts lacked.** [The first](s-1-update-overtakes-salvaged-results.md) had no end without a worker. In [the second](update-overtakes-a-timer.md), every signal cost a task and could miss a deadline.
+  Here the state belongs to the workflow, so all signals behind the same steps share one wait, and the wait ends a second before any timer.
+- **A wrong first version.** Any use of a lost result continued the wait. A winner that had left the path, and salvaged thousands of steps by input, then held each signal for a step that it had skipped.
+  `SalvageByInputTest.resultIsUsedOnceAfterThousandsOfLaterResults` failed. A task that schedules only other steps now ends the waits of its workflow.
+- **Tests.** `SignalOrderTest`, `PendingSignalTest.signalFollowsAnEarlierResultOfAStepThatTheWinnerHasNotScheduled` and `ReinjectionTest.firesOnlyTheTimersThatWereDueBeforeTheSignal`.
+- **Cost.** A held signal waits for one workflow task per lost step, and takes a reconciliation pass for each. The last outcome takes one more transition. Without a worker, the signal is 10 s later.
+  A winner that has run the steps itself, and has a task when the tail arrives, delays the signal by that task. Nothing is stored. The cost in a large rollback was not measured.
+- **Why the checks missed it.** No promise orders signals and steps, and scripted workflows accept a signal at any time.
+
+## What has no fix
+
+| The winner | Execution 1 | Execution 2 |
+| --- | --- | --- |
+| Has started a timer, as the losing branch did before the step | It sleeps, and then runs the step. The signal must wait | Another input has made it await the signal, with that timer as its deadline. The signal must not wait |
+| Has a task that no worker takes | A worker arrives later. The signal must wait | None ever does. Promise 3 requires the signal on the branch |
+
+The server has equal records in both executions of a row. The same holds for a child, or a step without a lost outcome, in place of the timer.
+`SignalOrderTest.signalFollowsATimerThatTheWinnerStartsAgain` is the expected failure, and `heldSignalPrecedesATimerOfTheWinner` and `signalsReachTheWinnerWithoutAWorker` are the second executions.

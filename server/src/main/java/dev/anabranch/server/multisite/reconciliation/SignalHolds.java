@@ -1,0 +1,180 @@
+package dev.anabranch.server.multisite.reconciliation;
+
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.PrecedingSteps;
+import dev.anabranch.engine.run.RunTimeouts;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.PendingTimer;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.partition.entry.WorkflowEntry;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a signal pending while the winner replays the lost steps that preceded it.
+ *
+ * <p>The winner can also be on another path, and need the signal to continue. So the signal waits
+ * only for a workflow task, and for a further one only if the last has scheduled a lost step. It
+ * never waits for a timer, which can be its own deadline. Nothing is stored: a new leader starts
+ * the wait again.
+ */
+final class SignalHolds {
+  /** A signal must reach the winning branch without any worker too (R7). */
+  private static final Duration TASK_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration DEADLINE_MARGIN = Duration.ofSeconds(1);
+  private static final int MAX_WORKFLOW_COUNT = 16_384;
+
+  private final WorkflowStore store;
+  private final Consumer<WorkflowKey> passRequester;
+  private final Map<WorkflowKey, Hold> holds = new HashMap<>();
+
+  /** The progress of one workflow. It outlasts a signal, so that the next does not wait again. */
+  private static final class Hold {
+    int unusedStepCount = -1;
+    long expiryNanos;
+    int unscheduledCount;
+    String runId = "";
+
+    /** The wait ends when a task that started at or after this event has completed. */
+    long minStartedEventId;
+
+    /** Whether the winner has scheduled only steps that no losing branch has at that position. */
+    boolean hasDiverged;
+
+    @Nullable TransitionId lastOutcomeId;
+
+    /** Present while a signal waits. */
+    @Nullable ScheduledTask wakeup;
+  }
+
+  SignalHolds(WorkflowStore store, Consumer<WorkflowKey> passRequester) {
+    this.store = store;
+    this.passRequester = passRequester;
+  }
+
+  /** Returns whether {@code signal} must stay pending. If so, another pass follows. */
+  boolean tryHoldSignal(WorkflowEntry entry, Decision decision, WorkflowInput signal) {
+    WorkflowKey key = entry.getKey();
+    cancelWakeup(holds.get(key));
+    if (!entry.hasSalvageableSteps() || !decision.hasOpenRun()) {
+      return false;
+    }
+    PrecedingSteps steps = PrecedingSteps.findSteps(decision, entry.getLostSteps(), signal);
+    if ((steps.unscheduledCount() == 0 && !steps.awaitsResult())
+        || (holds.size() >= MAX_WORKFLOW_COUNT && !holds.containsKey(key))) {
+      return false;
+    }
+    RunState run = decision.getRun();
+    Hold hold = holds.computeIfAbsent(key, _ -> new Hold());
+    recordProgress(hold, entry, run, steps);
+    if (!steps.awaitsResult() && !run.hasWorkflowTask()) {
+      hold.minStartedEventId = 0;
+    }
+    Duration timeout = getRemainingTime(hold, decision);
+    if (hold.hasDiverged
+        || !timeout.isPositive()
+        || (!steps.awaitsResult() && run.getPreviousStartedEventId() >= hold.minStartedEventId)) {
+      return false;
+    }
+    hold.lastOutcomeId = steps.lastOutcomeId();
+    hold.wakeup = store.getSession().getLoop().schedule(timeout, () -> passRequester.accept(key));
+    return true;
+  }
+
+  /**
+   * Leaves the last preceding outcome to the pass that re-injects the held signal, so that no task
+   * sees that outcome without the signal.
+   */
+  void deferLastOutcome(WorkflowEntry entry) {
+    Hold hold = holds.get(entry.getKey());
+    if (hold != null && hold.wakeup != null && hold.lastOutcomeId != null) {
+      TransitionId boundId =
+          TransitionIds.createId(
+              hold.lastOutcomeId.getFailoverVersion(), hold.lastOutcomeId.getOriginSequence() - 1);
+      store.getHeads().setMinPendingOriginId(entry, boundId);
+    }
+  }
+
+  /** Requests a pass if {@code update} ends the workflow task for which a signal waits. */
+  void observeDecision(WorkflowTransaction update) {
+    Hold hold = holds.isEmpty() ? null : holds.get(update.getKey());
+    if (hold == null || hold.wakeup == null) {
+      return;
+    }
+    RunState before = update.getDecision().getParentState().getRun();
+    RunState after = update.getDecision().getRun();
+    if (before.getWorkflowTask().getScheduledEventId()
+        != after.getWorkflowTask().getScheduledEventId()) {
+      hold.hasDiverged |=
+          before.getRunId().equals(after.getRunId())
+              && before.getLastStepKey() != after.getLastStepKey()
+              && !usesLostStep(update);
+      passRequester.accept(update.getKey());
+    }
+  }
+
+  private static boolean usesLostStep(WorkflowTransaction update) {
+    Decision decision = update.getDecision();
+    return Stream.concat(
+            decision.getRun().getActivitiesList().stream().map(PendingActivity::getStepKey),
+            Transitions.getCompletedSteps(decision.toTransition()).stream()
+                .map(step -> step.getReceipt().getStepKey()))
+        .anyMatch(update::hasLostOutcome);
+  }
+
+  /** Call it when the workflow's dirty flag is deleted. */
+  void removeWorkflow(WorkflowKey key) {
+    cancelWakeup(holds.remove(key));
+  }
+
+  private void recordProgress(Hold hold, WorkflowEntry entry, RunState run, PrecedingSteps steps) {
+    int unusedStepCount = entry.getSalvageableSteps().size();
+    boolean hasUsedStep = unusedStepCount != hold.unusedStepCount;
+    if (hasUsedStep) {
+      hold.expiryNanos = getNowNanos() + TASK_TIMEOUT.toNanos();
+    }
+    if (hasUsedStep
+        || steps.unscheduledCount() != hold.unscheduledCount
+        || !run.getRunId().equals(hold.runId)) {
+      hold.minStartedEventId = run.getNextEventId();
+    }
+    hold.unusedStepCount = unusedStepCount;
+    hold.unscheduledCount = steps.unscheduledCount();
+    hold.runId = run.getRunId();
+  }
+
+  private Duration getRemainingTime(Hold hold, Decision decision) {
+    long deadlineMillis =
+        decision.getRun().getTimersList().stream()
+            .mapToLong(PendingTimer::getFireTimeMillis)
+            .reduce(RunTimeouts.getDeadlineMillis(decision.getRun()), Math::min);
+    Duration untilDeadline =
+        Duration.ofMillis(deadlineMillis - decision.getTimeMillis()).minus(DEADLINE_MARGIN);
+    Duration untilExpiry = Duration.ofNanos(hold.expiryNanos - getNowNanos());
+    return untilDeadline.compareTo(untilExpiry) < 0 ? untilDeadline : untilExpiry;
+  }
+
+  private long getNowNanos() {
+    return store.getContext().getRuntime().getClock().getMonotonicNanos();
+  }
+
+  private static void cancelWakeup(@Nullable Hold hold) {
+    if (hold != null && hold.wakeup != null) {
+      hold.wakeup.cancel();
+      hold.wakeup = null;
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.anabranch.systemtest.signals;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_TIMER_FIRED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.simulator.client.TextPayloads;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.systemtest.fixture.StrandedTailFixture;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A re-injected signal follows the steps and timers that preceded it on the losing branch. */
+class SignalOrderTest extends StrandedTailFixture {
+  private static final String SCHEDULED = EVENT_TYPE_ACTIVITY_TASK_SCHEDULED.name();
+  private static final String COMPLETED = RESULT.name();
+  private static final String FIRED = EVENT_TYPE_TIMER_FIRED.name();
+
+  @Test
+  void signalFollowsSequentialStepsAndSharesTheTaskOfTheLastResult() {
+    sendSignal(east, "invoice");
+    for (int number = 1; number <= 3; number++) {
+      runTask(east, createStep(number));
+      completeCharge(east, startCharge(east));
+    }
+    sendSignal(east, "ship");
+    forkAndHeal();
+
+    runTask(central, createStep(1));
+    runTask(central, createStep(2));
+    var completion =
+        createTaskCompletion(pollWorkflowTask(central), createStep(3)).toBuilder()
+            .setReturnNewWorkflowTask(true);
+    central
+        .getClient()
+        .callOnce(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+    scenario.runFor(Duration.ofMillis(200));
+
+    assertThat(getStepResults(central)).containsExactly("1@east", "2@east", "3@east");
+    assertThat(central.getClient().getHistory(WORKFLOW_ID, ""))
+        .extracting(HistoryEvent::getEventType)
+        .endsWith(RESULT, EventType.EVENT_TYPE_WORKFLOW_TASK_SCHEDULED, SIGNAL);
+    finishScenario();
+  }
+
+  @Test
+  void signalThatArrivedDuringAStepFollowsItsSchedulingAndPrecedesItsResult() {
+    sendSignal(east, "invoice");
+    runTask(east, createStep(1));
+    var attempt = startCharge(east);
+    sendSignal(east, "approved");
+    completeCharge(east, attempt);
+    forkAndHeal();
+
+    runTask(central, createStep(1));
+
+    assertThat(listEvents()).containsExactly("fork", "invoice", SCHEDULED, "approved", COMPLETED);
+    finishScenario();
+  }
+
+  @Test
+  void busyWinnerOnAnotherPathGetsAllSignalsAfterOneTask() {
+    runCharge(east, "x");
+    IntStream.range(0, 20).forEach(_ -> sendSignal(east, "note"));
+    forkAndHeal();
+    var task = pollWorkflowTask(central);
+    sendSignal(central, "live");
+
+    completeTask(central, task);
+
+    assertThat(getSignals(central)).hasSize(23);
+    finishScenario();
+  }
+
+  @Test
+  void signalsReachTheWinnerWithoutAWorker() {
+    for (int index = 0; index < 5; index++) {
+      runCharge(east, "x" + index);
+    }
+    sendSignal(east, "ship");
+    forkAndHeal();
+
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(getSignals(central)).hasSize(7);
+    finishScenario();
+  }
+
+  @Test
+  void heldSignalPrecedesATimerOfTheWinner() {
+    runCharge(east, "x");
+    sendSignal(east, "ship");
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    runTask(central, createTimer(Duration.ofSeconds(6)));
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(7));
+
+    assertThat(listEvents()).containsExactly("fork", "invoice", "ship", FIRED);
+    finishScenario();
+  }
+
+  @Test
+  void signalsStopWaitingOnceTheWinnerSchedulesAnotherStep() {
+    for (int index = 0; index < 3; index++) {
+      runCharge(east, "x" + index);
+    }
+    forkAndHeal();
+
+    runTask(central, createStep(7));
+
+    assertThat(getSignals(central)).hasSize(4);
+    finishScenario();
+  }
+
+  /** A winner that awaits the signal for 3 s sends the same commands, and must get it at once. */
+  @Test
+  @ExpectedToFail(
+      value = "A re-injected signal overtakes a timer that the winner starts again",
+      withExceptions = AssertionError.class)
+  void signalFollowsATimerThatTheWinnerStartsAgain() {
+    Command timer = createTimer(Duration.ofSeconds(3));
+    sendSignal(east, "invoice");
+    runTask(east, timer);
+    runTask(east, createStep(1));
+    completeCharge(east, startCharge(east));
+    sendSignal(east, "ship");
+    forkAndHeal();
+
+    runTask(central, timer);
+    scenario.runFor(Duration.ofSeconds(4));
+
+    assertThat(listEvents()).startsWith("fork", "invoice", FIRED);
+  }
+
+  private static void runTask(SimulatedSite site, Command command) {
+    completeTask(site, pollWorkflowTask(site), command);
+  }
+
+  private static Command createStep(int number) {
+    return createCharge(number, TextPayloads.encodeText(Integer.toString(number)));
+  }
+
+  private static Command createTimer(Duration duration) {
+    Command.Builder command =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER);
+    command
+        .getStartTimerCommandAttributesBuilder()
+        .setTimerId("timer")
+        .setStartToFireTimeout(Durations.fromMillis(duration.toMillis()));
+    return command.build();
+  }
+
+  /**
+   * Returns the names of the winner's signals, among the types of its steps' and timers' events.
+   */
+  private List<String> listEvents() {
+    return central.getClient().getHistory(WORKFLOW_ID, "").stream()
+        .filter(
+            event ->
+                List.of(SIGNAL.name(), SCHEDULED, COMPLETED, FIRED)
+                    .contains(event.getEventType().name()))
+        .map(
+            event ->
+                event.getEventType() == SIGNAL
+                    ? event.getWorkflowExecutionSignaledEventAttributes().getSignalName()
+                    : event.getEventType().name())
+        .toList();
+  }
+}
