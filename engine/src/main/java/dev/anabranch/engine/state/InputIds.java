@@ -213,6 +213,10 @@ public final class InputIds {
     return forCall((isPause ? "/pause/" : "/unpause/") + requestId);
   }
 
+  public static String forActivityPause(String requestId) {
+    return forCall("/pause-activity/" + requestId);
+  }
+
   /**
    * Returns the input ID of a pause or an unpause whose receipt has {@code callId}, if it is one.
    */

@@ -15,6 +15,7 @@ import dev.anabranch.simulator.scenario.ScenarioOptions;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PauseActivityRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
@@ -158,6 +159,29 @@ class RetriedActivityReportTest {
     east.terminateWorkflow(WORKFLOW_ID);
 
     assertThat(completeActivityById(runId, "receipt")).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  void repeatedPauseWithARequestIdSucceedsAndSparesTheNextActivity() {
+    ByteString token = startActivity();
+    var method = WorkflowServiceGrpc.getPauseActivityMethod();
+    var pause =
+        PauseActivityRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setExecution(RequestFactory.createExecution(WORKFLOW_ID, ""))
+            .setId("1")
+            .setRequestId("pause-1")
+            .build();
+    east.call(method, pause);
+    completeActivity(east, token, "receipt");
+
+    assertThat(getCode(east, method, pause)).isEqualTo(Code.OK);
+    startActivity(worker);
+    assertThat(getCode(east, method, pause)).isEqualTo(Code.OK);
+
+    assertThat(east.describeRun(WORKFLOW_ID, "").getPendingActivities(0).getPaused()).isFalse();
+    east.call(method, pause.toBuilder().setRequestId("pause-2").build());
+    assertThat(east.describeRun(WORKFLOW_ID, "").getPendingActivities(0).getPaused()).isTrue();
   }
 
   private Code completeActivityById() {

@@ -16,6 +16,7 @@ import dev.anabranch.server.leader.workflow.WorkflowMethod;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflowservice.v1.PauseActivityResponse;
 import io.temporal.api.workflowservice.v1.PauseWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UnpauseWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -42,10 +43,14 @@ public final class ControlCalls {
         WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
         request -> resolveKey(request.getNamespace(), request.getWorkflowExecution()),
         (call, request) -> new WorkflowReset(call, request).resetWorkflow());
-    registerDecision(
+    registerCall(
         WorkflowServiceGrpc.getPauseActivityMethod(),
         request -> resolveKey(request.getNamespace(), request.getExecution()),
-        ActivityControlHandler::pauseActivities);
+        (call, request) ->
+            call.updateWorkflowOnce(
+                getActivityPauseKey(call, request.getRequestId()),
+                PauseActivityResponse.parser(),
+                update -> ActivityControlHandler.pauseActivities(update.getDecision(), request)));
     registerDecision(
         WorkflowServiceGrpc.getUnpauseActivityMethod(),
         request -> resolveKey(request.getNamespace(), request.getExecution()),
@@ -89,6 +94,13 @@ public final class ControlCalls {
   private static String getPauseKey(LeaderCall call, boolean isPause, String requestId) {
     WorkflowLimits.DEFAULTS.checkIdLength("RequestId", requestId);
     return InputIds.forPause(isPause, requestId.isEmpty() ? call.getCallId() : requestId);
+  }
+
+  private static String getActivityPauseKey(LeaderCall call, String requestId) {
+    WorkflowLimits.DEFAULTS.checkIdLength("RequestId", requestId);
+    return requestId.isEmpty()
+        ? InputIds.forCall(call.getCallId())
+        : InputIds.forActivityPause(requestId);
   }
 
   private WorkflowKey resolveKey(String namespace, WorkflowExecution execution) {

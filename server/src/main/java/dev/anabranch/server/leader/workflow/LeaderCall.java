@@ -194,7 +194,13 @@ public final class LeaderCall {
   <R> CompletableFuture<R> serveWrite(
       Message message, Supplier<CompletableFuture<R>> handler, Supplier<R> stopResponse) {
     writeAttempt = new WriteAttempt(leader, call, key, message);
-    return leader.refusals().runAfterLoad(() -> request.serveWrite(handler, stopResponse));
+    Function<Supplier<CompletableFuture<R>>, CompletableFuture<R>> stages =
+        served -> leader.refusals().runAfterLoad(() -> request.serveWrite(served, stopResponse));
+    return UnacknowledgedStops.isStopWithoutId(message) && !call.getIsServerCall()
+        ? leader
+            .unacknowledgedStops()
+            .serveStop(key, message, call.getTimeoutMillis(), handler, stages, stopResponse)
+        : stages.apply(handler);
   }
 
   <R> CompletableFuture<R> serveConfirmedRead(Supplier<CompletableFuture<R>> handler) {

@@ -132,7 +132,7 @@ final class RefusalTable {
   }
 
   /** Returns a hash that all attempts of {@code request} share. */
-  private static long hashRequest(WorkflowKey key, Message request) {
+  static long hashRequest(WorkflowKey key, Message request) {
     Hasher hasher = Fingerprints.createHasher();
     String requestId = getRequestId(request);
     Fingerprints.putString(hasher, key.namespaceId());

@@ -25,6 +25,7 @@ record WorkflowLeader(
     TaskHistoryReads historyReads,
     QueryRegistry queries,
     RefusalTable refusals,
+    UnacknowledgedStops unacknowledgedStops,
     Topology topology)
     implements GroupLeader {
 
@@ -83,6 +84,7 @@ record WorkflowLeader(
         historyReads,
         queries,
         refusals,
+        new UnacknowledgedStops(partition, runtime.getClock()),
         topology);
   }
 
