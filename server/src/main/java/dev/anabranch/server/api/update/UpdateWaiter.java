@@ -161,9 +161,10 @@ final class UpdateWaiter {
             : failure);
   }
 
+  /** A refusal would deny an effect that an earlier attempt of this call can have had. */
   ApiException createDeletedRunError() {
     return new ApiException(
-        Code.FAILED_PRECONDITION,
+        call.isRetry() ? Code.DATA_LOSS : Code.FAILED_PRECONDITION,
         "Update %s was sent to an earlier run of this workflow. That run and the update's result have been deleted."
             .formatted(updateId));
   }
