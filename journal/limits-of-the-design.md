@@ -17,8 +17,8 @@ The losing branch has a step and then a signal. The winner has not scheduled the
 | Hold it only while the winner's history is a prefix of the losing branch | Exact while it applies, but a fork normally begins with an input that the losing branch lacks. The first such input brings the two executions back |
 | Reset the winner to the fork, and replay the tail first | It rolls back what the new site has acknowledged, outside the lag window |
 
-The argument stands. The resulting order is also one that a slow worker produces without a failover, unless the sender had seen the step's effect.
-Test: `PendingSignalTest.signalFollowsAnEarlierResultOfAStepThatTheWinnerHasNotScheduled`.
+The argument was too wide: a wait for a workflow task alone has none of these faults, and [is built](bugs/signal-overtakes-a-step.md). It stands for a timer that the winner starts again.
+Test: `SignalOrderTest.signalFollowsATimerThatTheWinnerStartsAgain`.
 
 ## The winner keeps a result that the losing branch compensated
 
@@ -41,10 +41,10 @@ The request is the same whether the winner's attempt or a lost one sends it.
 | Compare the report's identity with the attempt's worker | The reporter is normally another process |
 | Guard every ID whose stored losing attempt has another plain input | It catches `step-3`, but only after the tail has arrived. It also refuses the only report of `customs-filing-4711` if the input has a timestamp, so that step times out and runs again. Business IDs would stop being a remedy |
 | Refuse every report by ID for an activity that is newer than an open lag window | Exact until the tail arrives, but no such activity completes while a site is down. Afterwards the previous row applies |
-| Treat an ID that ends in a small number as generated, like an SDK's counter | `step-3` would be refused, but not `step-c` or `step-1003`, and the business ID `leg-2` would wait for the old site. It only moves the boundary |
+| Treat an ID that ends in a small number as generated, like an SDK's counter | `step-3` would be refused, but not `step-c` or `step-1003`, and the business ID `leg-2` would wait for the old site. It only moves the boundary. [Built later](bugs/report-by-id-of-another-branch.md#counted-ids) |
 
 The argument stands. The server can detect the ambiguity, and cannot resolve it.
-Tests: `ActivityIdConflictTest.resultCompletesNoOtherStepIfTheApplicationCountsItsSteps` and `lostAttemptCompletesNoOtherStepByTokenOrBusinessId`.
+Tests: `ActivityIdConflictTest.resultCompletesNoOtherStepIfItsIdIsAConstant` and `lostAttemptCompletesNoOtherStepByTokenOrBusinessId`.
 
 ## An SDK repeats a report by activity ID
 
@@ -73,7 +73,7 @@ A termination, a deletion and an activity operation have no request ID. The node
 | Spare a run that started after the call's first attempt | No field has that attempt's time. The timeout of a gRPC call is relative |
 | Answer `UNAVAILABLE` instead of `NOT_FOUND` | It claims nothing, but no repetition would ever get an answer |
 
-The argument stands. Tests: `RetriedTerminationTest.retrySparesALaterRun` and `onlyOneOfTwoEqualTerminationsSucceeds`.
+The argument stands, except if the leader knows that it [acknowledged nothing](bugs/retry-of-an-unconfirmed-stop.md). Tests: `RetriedTerminationTest.retrySparesALaterRun` and `onlyOneOfTwoEqualTerminationsSucceeds`.
 
 ## A signal is repeated under a new request ID
 

@@ -20,4 +20,4 @@
 
 - **Cost of that refusal.** While the old site is down, such activities cannot complete by ID for up to their timeout. Tokens, business IDs and multi-site steps are unaffected.
 - **Open.** An ID that the application counts, such as `step-3`, looks like business data. A lost attempt with a longer timeout than the winner's activity can report after the refusal has ended.
-- **Test.** `ActivityIdConflictTest`. `resultIsRefusedIfTheApplicationCountsItsSteps` is an expected failure.
+- **Test.** `ActivityIdConflictTest`. [A later entry](report-by-id-of-another-branch.md) has the remainder.

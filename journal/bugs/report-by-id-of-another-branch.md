@@ -12,10 +12,20 @@
   | IDs such as `step-3` | Only generated IDs were compared with stored losing branches | Any ID is, if no codec has changed the input |
   | The lost step has stored this report, and its worker repeats it | Only running attempts counted | An equal outcome counts too, unless the winner has ended that step as well. A tester showed that the next step with a reused business ID was otherwise refused |
 
-- **What remains.** While the old site is down, `step-3` cannot be told from `customs-filing-4711`. Refusing both would stop the recommended use of reports by ID for the whole outage.
+- **What remains.** While the old site is down, `approval` cannot be told from `customs-filing-4711`. Refusing both would stop the recommended use of reports by ID for the whole outage.
   A report that arrives after its attempt's timeout is not recognized either. Without that end, the winner's step could never be completed by ID.
-- **Test.** `ActivityIdConflictTest`. `resultCompletesNoOtherStepIfTheApplicationCountsItsSteps` shows the remainder.
+- **Test.** `ActivityIdConflictTest`. `resultCompletesNoOtherStepIfItsIdIsAConstant` shows the remainder.
 - **Cost in availability.** While a lag window is open, an activity with a generated ID that the old site does not know cannot be completed by ID, unless the report names a run
   that started after the failover. Its attempts time out. Before, that ended after one start-to-close timeout, and spared later chains. `--unknown-workflow-timeout` bounds it.
   A business ID whose plain input differs between the branches, for example by a timestamp, is refused for one timeout of the lost attempt. Reports by token are not affected.
 - **Why the checks missed it.** No simulated worker and no rule of `check` reported by activity ID.
+
+## Counted IDs
+
+An ID with one trailing number that does not exceed its event ID is now refused in a lag window, as an SDK's counter is. Such an ID names a position, and a position can
+be another step on another branch. `resultCompletesNoOtherStepIfTheApplicationCountsItsSteps` failed for all four of its IDs without the change.
+This moves the boundary and does not remove it. The cost is that a business ID such as `invoice-2` waits for the old site too, unless it is the workflow ID's number or the report uses a token.
+
+**No rule is exact.** In both executions the winner has dispatched `approval` for order B, the old site is down, and a report for `approval` arrives.
+In the first, the old site dispatched nothing. In the second, it got a signal and dispatched `approval` for order A, whose system reports. Everything that differs is at the dead site or in the opaque result.
+Accepting is wrong in the second. Refusing in the first stops every completion by ID for the whole outage, so those steps time out and run again, although the manual of 0.4.0 recommends such IDs.

@@ -194,13 +194,34 @@ class ActivityIdConflictTest {
     assertThat(countResults()).isOne();
   }
 
-  /** Without the tail, such an ID looks like a business ID. */
+  @ParameterizedTest
+  @ValueSource(strings = {"step-3", "step0", "Approval #02", "shipment/leg/1"})
+  void resultCompletesNoOtherStepIfTheApplicationCountsItsSteps(String countedId) {
+    strandActivity(countedId);
+    forkAtWest("order-B");
+
+    assertThatThrownBy(this::completeById).hasMessageContaining("replication-lag window");
+    assertThat(countResults()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"customs-filing-4711", "report-2027-01-03", "approval"})
+  void resultIsAcceptedByABusinessIdWithoutTheTail(String businessId) {
+    strandActivity(businessId);
+    forkAtWest("order-A");
+
+    completeById();
+
+    assertThat(countResults()).isOne();
+  }
+
+  /** The new site receives the same as in the previous test, apart from an opaque input. */
   @Test
   @ExpectedToFail(
-      value = "A report by an ID such as step-3 completes another step of the winner",
+      value = "A report by an ID that is equal for different steps completes the winner's step",
       withExceptions = AssertionError.class)
-  void resultCompletesNoOtherStepIfTheApplicationCountsItsSteps() {
-    strandActivity("step-3");
+  void resultCompletesNoOtherStepIfItsIdIsAConstant() {
+    strandActivity("approval");
     forkAtWest("order-B");
 
     completeById();

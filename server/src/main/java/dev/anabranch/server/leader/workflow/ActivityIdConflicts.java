@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActivityIdConflicts {
   private static final Pattern COUNTER = Pattern.compile("[1-9]\\d{0,8}");
+  private static final Pattern NAME_WITH_COUNTER = Pattern.compile("\\D*(\\d{1,9})");
   private static final Pattern UUID_WITH_VERSION =
       Pattern.compile(
           "\\p{XDigit}{8}-\\p{XDigit}{4}-(\\d)\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
@@ -144,7 +145,7 @@ final class ActivityIdConflicts {
     long runVersion =
         token.getRunId().isEmpty() ? 0 : ReportSearch.getMinRunVersion(decision.getRun());
     return !tails.isEmpty()
-        && canBeGenerated(activity)
+        && (canBeGenerated(activity) || canBeCounted(activity, decision.getWorkflowId()))
         && !MultiSiteSteps.isMultiSite(decision, activity.getScheduledEventId())
         && !tails
             .selectFromVersion(runVersion)
@@ -198,6 +199,17 @@ final class ActivityIdConflicts {
     }
     Matcher uuid = UUID_WITH_VERSION.matcher(activityId);
     return uuid.matches() && (uuid.group(1).equals("3") || hasPlainInput(activity.getAttributes()));
+  }
+
+  /**
+   * An application that numbers its steps, as in {@code step-3}, has no more of them than events. A
+   * number in the workflow ID is the same on every branch.
+   */
+  private static boolean canBeCounted(PendingActivity activity, String workflowId) {
+    String activityId = activity.getAttributes().getActivityId();
+    Matcher counter = NAME_WITH_COUNTER.matcher(activityId.replace(workflowId, ""));
+    return counter.matches()
+        && Integer.parseInt(counter.group(1)) <= activity.getScheduledEventId();
   }
 
   /** A codec can encode one input differently on each branch. */
