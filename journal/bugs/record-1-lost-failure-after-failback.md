@@ -21,3 +21,7 @@ Both remaining cases are closed. The second hid a real fault: with a shared fail
 The state now has the ID of the failed attempt's start, and the earlier rule applies only to a state that an earlier release has folded. That costs about 10 bytes per retried activity.
 The invariant asks the tree for each start, and checks each failure. It excuses one that a later failure has superseded, as it did before the fix.
 Test: `SharedAttemptSalvageTest.lostFailureIsSalvagedIfTheWinnerHasOnlyAnAttemptThatBothBranchesShare`.
+
+Two exemptions of the invariant were wider than the server's rule. A released attempt counted as the winner's own, and one release on any branch turned `checkSalvagedFailure` off for that step.
+A postponement counted as an operator's change if it shared a control operation's transition. Both now require their exact cause. The remaining difference from 0f843d5b is the fix itself:
+the winner's own attempt can have the lower version.

@@ -14,5 +14,5 @@
   For clients-11, I first withdrew every offer. `MatchingTest` then failed: the failed start of an outdated offer is what tells a Java worker that its backlog has ended.
 - **Remainder.** The age can include an ended task without a key for 20 s.
 - **Test.** `StaleOfferTest`, with one case per row.
-- **Why the simulator missed them.** Its random runs have no limits and few keys. That is still so.
+- **Why the simulator missed them.** Its random runs had no limits and few keys. They [have limits now](../random-queue-limits.md).
 - **Cost.** One message for a change that ends waiting tasks with keys. A task with a key that 0.3.0 scheduled waits for the repair if its queue has a limit.

@@ -1,0 +1,21 @@
+# Queue limits in the random simulation
+
+## Problem
+
+The random seeds had overlapping activities, fairness keys and slow workers, but no limit, no paused activity and no absence of all workers. Permits and rates met faults only in scripts.
+Nothing bounded a task's wait below the 3 minutes in which every workflow must close.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Bound each task's wait in every seed | A fault can delay a task for as long as it lasts, and a recovery has no observable end. The bound would be minutes |
+| Check a poll that ends empty | It lasts a minute, which is longer than most seeds' workloads |
+| Limits in seeds with faults, and a bound of 2 s in seeds without | Chosen |
+
+`TaskQueueLoad` runs in 5 seeds of 13. If a seed ends with a concurrency limit, its workflows must finish under one, so that a leaked permit stops them.
+`IdlePollerInvariant` samples the winning states every 100 ms. It does not cover sticky tasks, or a wait that only a fault causes.
+
+## Results
+
+The first 500 seeds with faults found no bug in matching. One failed for [another cause](bugs/update-refused-after-its-run-is-deleted.md). Thirty seeds without faults passed.
