@@ -161,7 +161,12 @@ final class Reconciler {
                     key,
                     () ->
                         Reinjection.drainInputs(
-                            store, pendingInputs, signalHolds, key, tipId, this::salvageAndClearDirtyFlag)))
+                            store,
+                            pendingInputs,
+                            signalHolds,
+                            key,
+                            tipId,
+                            this::salvageAndClearDirtyFlag)))
         .thenRun(gauges::scheduleRecount);
   }
 
