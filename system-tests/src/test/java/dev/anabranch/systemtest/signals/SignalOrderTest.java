@@ -76,6 +76,7 @@ class SignalOrderTest extends StrandedTailFixture {
     sendSignal(central, "live");
 
     completeTask(central, task);
+    scenario.runFor(Duration.ofMillis(100));
 
     assertThat(getSignals(central)).hasSize(23);
     finishScenario();
