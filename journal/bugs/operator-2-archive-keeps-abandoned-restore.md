@@ -26,4 +26,11 @@ A second tester (a model) showed on real processes that this fix needs the run o
 - **Fix.** A read no longer takes the last copy. If the copies have different closing transitions, `RunCopies` prefers the one that the partition's logs contain. A run that only an abandoned history has stays readable.
 - **Test.** `ArchiveLossTest.runThatExpiredBeforeTheNewerBackupKeepsItsCloseAfterAnAbandonedRestore` failed before.
 - **Cost.** A read fetches the manifest of every copy, and makes one call within the site if they differ.
-- **Open.** The feed still ends with the abandoned close (`feedEndsWithTheCloseOfTheNewerBackupAfterAnAbandonedRestore` is expected to fail). The next step is that the active site appends the right copy again.
+
+Readers of the feed keep the later copy, and have already read the abandoned one. So after each loss, the active site appends the right copy again (`FeedCorrection`).
+
+- Each manifest names the version that wrote it. The pass reads backwards until a batch of a version that this deployment had before the loss, so an ordinary restore costs one manifest per partition.
+- A mark under `index/` records the end of the pass for all sites. An interrupted pass starts again.
+- **Rejected.** Doing it in `ArchiveFollower`: a standby would pass the batches, and skip the correction after a failover. A start by close time misses the corrections of an earlier restore, whose closes are old.
+- **Tests.** `feedEndsWithTheCloseOfTheNewerBackupAfterAnAbandonedRestore` failed before. `correctionOfTheFeedOmitsARunWhoseRemovalIsAnnounced` covers a concurrent `archive remove`.
+- **Cost.** An index search for each run that an abandoned restore has archived. In a namespace that has ever had a loss, one store call for each new partition leader.

@@ -23,6 +23,7 @@ public final class BatchBuilder {
   private final List<String> removedRunIds = new ArrayList<>();
   private TransitionId lastId = TransitionIds.NONE;
   private long byteCount;
+  private long writerVersion;
 
   /**
    * {@code history} is a serialized {@code History} of a known size, which ends in the transition
@@ -30,9 +31,22 @@ public final class BatchBuilder {
    */
   public void addRun(
       DescribeWorkflowExecutionResponse description, ByteSource history, TransitionId id) {
-    ByteSource bytes = BatchFormat.encodeItem(description, history);
+    addItem(
+        description.getWorkflowExecutionInfo(), BatchFormat.encodeItem(description, history), id);
+  }
+
+  /** Adds {@code run} of another batch. {@code bytes} are from {@link BatchLog#openRun}. */
+  public void addCopy(Manifest.Run run, ByteSource bytes, TransitionId id) {
+    addItem(run.buildExecutionInfo(), bytes, id);
+  }
+
+  public void setWriterVersion(long writerVersion) {
+    this.writerVersion = writerVersion;
+  }
+
+  private void addItem(WorkflowExecutionInfo info, ByteSource bytes, TransitionId id) {
     long length = bytes.sizeIfKnown().get();
-    items.add(new Item(description.getWorkflowExecutionInfo(), bytes, length, id));
+    items.add(new Item(info, bytes, length, id));
     byteCount += length;
     lastId = Comparators.max(lastId, id, TransitionIds.ORDER);
   }
@@ -81,6 +95,7 @@ public final class BatchBuilder {
         Manifest.FORMAT_VERSION,
         lastId.getFailoverVersion(),
         lastId.getOriginSequence(),
+        writerVersion,
         runs,
         List.copyOf(supersessions),
         List.copyOf(removedRunIds));

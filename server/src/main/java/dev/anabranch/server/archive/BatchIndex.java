@@ -55,6 +55,21 @@ public final class BatchIndex {
     return hasShard(new IndexBlock(0, number), 0);
   }
 
+  /** Returns whether the log has been corrected after the loss {@code lossVersion}. */
+  public boolean hasCorrectionMark(long lossVersion) {
+    return store.readRange(getCorrectionKey(lossVersion), 0, 1) != null;
+  }
+
+  /** Returns false if the mark exists. */
+  public boolean createCorrectionMark(long lossVersion) {
+    log.requireMarker();
+    return store.createObject(getCorrectionKey(lossVersion), ByteString.copyFromUtf8("\n"));
+  }
+
+  private String getCorrectionKey(long lossVersion) {
+    return directory + "/corrections/" + lossVersion;
+  }
+
   /** Returns whether a stored shard has the key {@code hash} for the batch {@code number}. */
   public boolean hasStoredKey(long number, long hash) {
     for (int level = 0; level <= IndexBlock.MAX_LEVEL; level++) {

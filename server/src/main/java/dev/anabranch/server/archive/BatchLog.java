@@ -126,11 +126,16 @@ public final class BatchLog {
 
   /** Reads and verifies all of {@code run}, without holding it in memory. */
   public ArchivedRun scanRun(Batch batch, Manifest.Run run) {
-    try (InputStream input = openItems(batch, run.offset(), run.length()).openStream()) {
+    try (InputStream input = openRun(batch, run).openStream()) {
       return new ItemScanner(input, run).scanItem();
     } catch (IOException failure) {
       throw reportDamage(getKey(batch.number()), failure);
     }
+  }
+
+  /** Returns the stored bytes of {@code run}, which are read on demand and are not verified. */
+  public ByteSource openRun(Batch batch, Manifest.Run run) {
+    return openItems(batch, run.offset(), run.length());
   }
 
   /** Returns the serialized events of {@code segment}, or the serialized description. */

@@ -16,11 +16,13 @@ import java.util.Set;
  * The contents of one batch. Its JSON form is public: docs/archive.md describes it.
  *
  * @param failoverVersion with {@code originSequence}, the last transition that the batch reflects
+ * @param writerVersion the failover version that wrote the batch, or 0 if it is not recorded
  */
 public record Manifest(
     int formatVersion,
     long failoverVersion,
     long originSequence,
+    @JsonInclude(Include.NON_DEFAULT) long writerVersion,
     List<Run> runs,
     List<Supersession> supersessions,
     List<String> removedRunIds) {
@@ -76,6 +78,7 @@ public record Manifest(
         formatVersion,
         failoverVersion,
         originSequence,
+        writerVersion,
         runs.stream().filter(run -> !runIds.contains(run.runId())).toList(),
         supersessions.stream().filter(entry -> !runIds.contains(entry.newRunId())).toList(),
         removedRunIds);

@@ -197,7 +197,7 @@ public final class Node implements AutoCloseable {
     new AdminModule(
             runtime, membership, failover, workflowApi.getMatcher(), archives, config.deployment())
         .registerCalls(api);
-    ArchiveModule.registerCalls(api, runtime, membership, failover, archives);
+    ArchiveModule.registerCalls(api, runtime, membership, failover, partitionHost, archives);
     new NodeApi(membership).registerHandlers(api);
   }
 

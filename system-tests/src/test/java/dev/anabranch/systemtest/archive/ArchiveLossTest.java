@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that loses or replaces objects after their upload. */
 class ArchiveLossTest extends ArchiveFixture {
@@ -251,29 +250,51 @@ class ArchiveLossTest extends ArchiveFixture {
   @Test
   void runThatExpiredBeforeTheNewerBackupKeepsItsCloseAfterAnAbandonedRestore(
       @TempDir Path directory) throws IOException {
-    List<HistoryEvent> events = abandonRestore(directory);
+    List<HistoryEvent> events = abandonRestore(directory, () -> objectStore.setReachable(false));
+    objectStore.setReachable(true);
 
     String runId = readFeed().listRunIds().getFirst();
     for (SimulatedSite site : scenario.getSites()) {
       assertThat(site.getClient().getHistory(WORKFLOW_ID, runId)).isEqualTo(events);
     }
+    assertThat(readFeed().runs).as("the copies before the feed's correction").hasSize(2);
     objectStore.getObjects().remove(getBatchUrl(0));
     assertDataLoss(west, runId, getBatchUrl(0));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a run that the nodes still store is archived again after another close",
-      withExceptions = AssertionError.class)
   void feedEndsWithTheCloseOfTheNewerBackupAfterAnAbandonedRestore(@TempDir Path directory)
       throws IOException {
-    List<HistoryEvent> events = abandonRestore(directory);
+    List<HistoryEvent> events = abandonRestore(directory, () -> {});
 
     assertThat(readFeed().runs.getLast().events()).isEqualTo(events);
+    west.getClient().failOverGracefully();
+    String otherRunId = closeRun(west, "other");
+    scenario.runFor(ROUNDS);
+    assertThat(readFeed().listRunIds()).hasSize(4).endsWith(otherRunId);
+  }
+
+  @Test
+  void correctionOfTheFeedOmitsARunWhoseRemovalIsAnnounced(@TempDir Path directory)
+      throws IOException {
+    abandonRestore(directory, () -> objectStore.setReachable(false));
+    objectStore.setReachable(true);
+    ByteString firstBatch = objectStore.getObjects().get(getBatchUrl(0));
+    ByteString secondBatch = objectStore.getObjects().get(getBatchUrl(1));
+    assertThat(removeRuns(east, WORKFLOW_ID, "")).hasSize(1);
+    // The removal has yet to erase the copies.
+    objectStore.getObjects().put(getBatchUrl(0), firstBatch);
+    objectStore.getObjects().put(getBatchUrl(1), secondBatch);
+
+    scenario.runFor(ROUNDS.multipliedBy(3));
+
+    assertThat(readFeed().listRunIds()).hasSize(2);
+    assertThat(objectStore.getObjects().keySet()).anyMatch(url -> url.contains("/corrections/"));
   }
 
   /** Returns the history of a run that the first restore has closed differently. */
-  private List<HistoryEvent> abandonRestore(Path directory) throws IOException {
+  private List<HistoryEvent> abandonRestore(Path directory, Runnable beforeLastRestore)
+      throws IOException {
     setArchive(URL);
     String runId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     SimulatedBackup olderBackup = SimulatedBackup.createBackup(east, directory.resolve("older"));
@@ -286,6 +307,7 @@ class ArchiveLossTest extends ArchiveFixture {
     sendSignal(east, "only-in-the-first-restore");
     east.getClient().terminateWorkflow(WORKFLOW_ID);
     scenario.runFor(ROUNDS);
+    beforeLastRestore.run();
     restoreAllSites(newerBackup);
     scenario.runFor(ROUNDS.multipliedBy(3));
     return events;

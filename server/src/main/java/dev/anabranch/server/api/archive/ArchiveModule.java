@@ -8,12 +8,13 @@ import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.job.ServerCalls;
 import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.Archives;
+import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.multisite.failover.FailoverModule;
 import dev.anabranch.server.multisite.replication.ReplicationControl;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 
-/** Registers the calls of the archive. */
+/** Registers the calls of the archive, and its correction after a restore. */
 public final class ArchiveModule {
   private ArchiveModule() {}
 
@@ -23,6 +24,7 @@ public final class ArchiveModule {
       NodeRuntime runtime,
       Membership membership,
       FailoverModule failover,
+      PartitionHost partitionHost,
       Archives archives) {
     NamespaceDirectory directory = failover.getDirectory();
     Topology topology = membership.getTopology();
@@ -35,6 +37,8 @@ public final class ArchiveModule {
             archives,
             extents,
             new ReplicationControl(membership.getRouter()));
+    partitionHost.attachService(
+        partition -> new FeedCorrector(partition, directory, archives, reader));
     new ArchiveFallback(directory, reader).registerCalls(api);
     api.register(
         WorkflowServiceGrpc.getListArchivedWorkflowExecutionsMethod(),

@@ -15,6 +15,7 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.ArchivedRun;
@@ -235,12 +236,15 @@ final class ArchiveReader {
     if (!copies.isAmbiguous()) {
       return completedFuture(copies.findNewestCopy());
     }
-    return replication
-        .getStatus(
-            topology.getLocalNode().site(),
-            archive.getPartitionIndex(),
-            archive.getAddress().namespaceId(),
-            STATUS_TIMEOUT)
-        .thenApply(status -> Optional.of(copies.selectCopy(status)));
+    return fetchStatus(archive).thenApply(status -> Optional.of(copies.selectCopy(status)));
+  }
+
+  /** Returns the logs and activations of the partition of {@code archive} at this site. */
+  CompletableFuture<PartitionStatus> fetchStatus(PartitionArchive archive) {
+    return replication.getStatus(
+        topology.getLocalNode().site(),
+        archive.getPartitionIndex(),
+        archive.getAddress().namespaceId(),
+        STATUS_TIMEOUT);
   }
 }

@@ -98,6 +98,11 @@ record RunCopies(
     return selected;
   }
 
+  /** Returns whether the close at {@code location} is certainly that of the current history. */
+  static boolean isFinal(PartitionStatus status, Location location) {
+    return getMembership(status, location) == Membership.FINAL;
+  }
+
   private static Membership getMembership(PartitionStatus status, Location location) {
     TransitionId id = location.getCloseId();
     List<LogStatus> logs = status.getLogsList();

@@ -11,6 +11,7 @@ import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.archive.ArchiveAddress;
 import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.Archives;
@@ -240,6 +241,12 @@ final class NamespaceArchiver {
       return completedFuture(!isClosed);
     }
     long number = follower.getBatchCount();
+    batch.setWriterVersion(
+        store.getWriteLease().listCommittedWatermarks(namespaceId).stream()
+            .filter(end -> end.getSequence() > 0)
+            .mapToLong(Watermark::getFailoverVersion)
+            .max()
+            .orElse(0));
     return archive
         .runTask((log, _) -> Optional.ofNullable(log.appendBatch(number, batch)))
         .whenCompleteAsync((_, _) -> {}, session.getLoop())
