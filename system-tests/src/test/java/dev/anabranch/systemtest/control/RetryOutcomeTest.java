@@ -13,6 +13,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The answer to a repeated request agrees with the workflow's state. */
 class RetryOutcomeTest extends ManualUpdateFixture {
@@ -52,6 +53,32 @@ class RetryOutcomeTest extends ManualUpdateFixture {
     Outcome outcome = awaitOutcome(startUpdate(east));
     assertThat(outcome.getFailure().getMessage()).contains("did not accept");
     assertThat(pollOutcome()).isEqualTo(outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryOfAnUpdateWithStartNamesTheRunThatItStarted(boolean isAcceptedByFirstRun) {
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    var request = createUpdateWithStart().build();
+    sendUntilTimeout(request);
+    String firstRunId = getCurrentRunId(east);
+    if (isAcceptedByFirstRun) {
+      completeTask(east, ACCEPTANCE, result);
+      continueAsNew(east);
+    } else {
+      completeTask(east, REJECTION);
+      continueAsNew(east);
+      sendUntilTimeout(request);
+      completeTask(east, ACCEPTANCE, result);
+    }
+
+    var response =
+        east.getClient().call(WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request);
+
+    assertThat(getCurrentRunId(east)).isNotEqualTo(firstRunId);
+    assertThat(response.getResponses(0).getStartWorkflow().getRunId()).isEqualTo(firstRunId);
+    assertThat(response.getResponses(0).getStartWorkflow().getStarted()).isTrue();
+    assertThat(response.getResponses(1).getUpdateWorkflow().getOutcome()).isEqualTo(success);
   }
 
   @Test

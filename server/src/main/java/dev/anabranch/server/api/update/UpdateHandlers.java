@@ -228,7 +228,11 @@ record UpdateHandlers(boolean isRepeatOnly) {
   private static ExecuteMultiOperationResponse buildMultiOperationResponse(
       StartResult start, UpdateWorkflowExecutionResponse update) {
     var response = ExecuteMultiOperationResponse.newBuilder();
-    response.addResponsesBuilder().setStartWorkflow(start.buildResponse());
+    // The update can be in a successor of the run that the call has started.
+    String runId = start.started() ? start.firstRunId() : start.runId();
+    response
+        .addResponsesBuilder()
+        .setStartWorkflow(start.buildResponse().toBuilder().setRunId(runId));
     response.addResponsesBuilder().setUpdateWorkflow(update);
     return response.build();
   }
