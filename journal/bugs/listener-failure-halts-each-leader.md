@@ -21,7 +21,10 @@
 - **Why the simulator missed it.** It fails a run at the first halt or logged error, and no trigger is known. It still does.
 - **Cost.** Each node interrupts the partition once per failing workflow, like a change of its leader. One check of an empty map per transition.
 
-## Open: a quarantine at a standby
+## A quarantine at a standby
 
-A reviewer (a model) found that the standby's failed rebuild is stored as a quarantine, which `TransitionPipeline` checks before it permits a termination. After a failover to that site, the run can be terminated only once the node has restarted.
-`ListenerFailureTest` has the expected failure. Next: run one more rebuild when the namespace becomes writable. Doing so at every rebuild would reopen the session in a loop while the defect lasts.
+A reviewer (a model) found that the standby's failed rebuild is stored as a quarantine, which `TransitionPipeline` checks before it permits a termination. After a failover to that site, the run could not be terminated.
+
+- **Fix.** A termination or deletion at the active site runs that rebuild, and its claim of the new version, without the failing listener's work. If the request is then abandoned and the node restarts, an index can lack that workflow's rows.
+- **Rejected.** One more rebuild when the namespace becomes writable. It helps only if the defect has disappeared.
+- **Test.** `workflowQuarantinedAtAStandbyCanBeTerminatedAfterAFailover`, which was an expected failure, also with a defect that lasts.

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * from                     operation        to
  * current                  beginRebuild     rebuilding
  * any                      beginQuarantine  quarantined
+ * quarantined              endQuarantine    rebuilding
  * rebuilding, quarantined  advanceRebuild   the same
  * rebuilding, quarantined  finishRebuild    current
  * any                      invalidateTree   quarantined, and no rebuild is attempted
@@ -111,6 +112,11 @@ public final class HeadOperations {
 
   public void beginQuarantine(WorkflowEntry entry, String reason) {
     editHead(entry).setRebuilding(true).setQuarantineReason(reason);
+  }
+
+  /** The next operation on the workflow then waits for a rebuild. */
+  void endQuarantine(WorkflowEntry entry) {
+    editHead(entry).clearQuarantineReason();
   }
 
   /** Records a transition that no valid tree can contain. */

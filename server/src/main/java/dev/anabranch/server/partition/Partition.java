@@ -43,6 +43,9 @@ public interface Partition {
 
   LoadQueue getLoadQueue();
 
+  /** Lets a termination or deletion pass the quarantine of {@link WorkflowFailures}. */
+  CompletableFuture<Void> prepareRemoval(WorkflowKey key);
+
   /**
    * Accounts for {@code run} while a query holds it, or throws {@code RESOURCE_EXHAUSTED}. Returns
    * the task that releases it.

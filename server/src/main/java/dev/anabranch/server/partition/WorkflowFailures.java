@@ -5,12 +5,15 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.context.PartitionContext;
 import dev.anabranch.server.partition.context.StateChange;
 import dev.anabranch.server.partition.store.Failures;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.enums.v1.EventType;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +33,7 @@ public final class WorkflowFailures {
   private final LeaderSession session;
   private final PartitionContext context;
   private final Map<WorkflowKey, String> reasonsByKey;
+  private final Set<WorkflowKey> keysToRemove = new HashSet<>();
   private boolean isSessionDiscarded;
 
   WorkflowFailures(LeaderSession session, PartitionContext context) {
@@ -41,6 +45,18 @@ public final class WorkflowFailures {
   /** Returns null unless a change of the workflow has failed on this node. */
   public @Nullable String findReason(WorkflowKey key) {
     return reasonsByKey.isEmpty() ? null : reasonsByKey.get(key);
+  }
+
+  /** Like {@link #findReason}, but null once a termination or deletion needs the rebuilt state. */
+  public @Nullable String findReasonToSkipRebuild(WorkflowKey key) {
+    return keysToRemove.contains(key) ? null : findReason(key);
+  }
+
+  /**
+   * For the rest of the session, lets the changes that precede a termination or deletion commit.
+   */
+  void prepareRemoval(WorkflowKey key) {
+    keysToRemove.add(key);
   }
 
   /** Returns the reason of each failed workflow of the namespace, by workflow ID. */
@@ -58,7 +74,11 @@ public final class WorkflowFailures {
   /** Throws if the workflow has failed, unless {@code decision} terminates or deletes its run. */
   void checkDecision(WorkflowKey key, Decision decision) {
     String reason = findReason(key);
-    if (reason == null) {
+    // A control operation first claims the current version.
+    if (reason == null
+        || (keysToRemove.contains(key)
+            && decision.toTransition().getRecordsList().stream()
+                .allMatch(TransitionRecord::hasVersionClaimed))) {
       return;
     }
     boolean isTermination =
@@ -68,7 +88,12 @@ public final class WorkflowFailures {
     if (!isTermination && Transitions.getDeletedRunIds(decision.toTransition()).isEmpty()) {
       throw Failures.createQuarantineError(key, reason);
     }
-    Futures.handleSuccess(session.confirmLeadership(), _ -> reasonsByKey.remove(key));
+    Futures.handleSuccess(
+        session.confirmLeadership(),
+        _ -> {
+          reasonsByKey.remove(key);
+          keysToRemove.remove(key);
+        });
   }
 
   StateListener guardListener(StateListener listener) {
@@ -98,7 +123,10 @@ public final class WorkflowFailures {
 
   /** The removal of a failed workflow commits without the failed listener's remaining work. */
   private void handleListenerFailure(StateChange change, RuntimeException exception) {
-    boolean isRemoval = change.cause() == StateChange.Cause.DECISION || !change.after().hasTipId();
+    boolean isRemoval =
+        change.cause() == StateChange.Cause.DECISION
+            || !change.after().hasTipId()
+            || keysToRemove.contains(change.key());
     if (findReason(change.key()) == null || !isRemoval) {
       quarantineWorkflow(change.key(), exception);
       return;

@@ -184,6 +184,22 @@ public final class WorkflowStore implements Partition {
   }
 
   @Override
+  public CompletableFuture<Void> prepareRemoval(WorkflowKey key) {
+    if (failures.findReason(key) == null || !getWriteLease().isWritable(key.namespaceId())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return cache.useEntry(
+        key,
+        entry -> {
+          failures.prepareRemoval(key);
+          if (entry.isQuarantined() && !entry.getHead().getTreeInvalid()) {
+            getHeads().endQuarantine(entry);
+          }
+          return entry.awaitCommit();
+        });
+  }
+
+  @Override
   public PendingInputDrainer getPendingInputDrainer() {
     return pendingInputDrainer;
   }

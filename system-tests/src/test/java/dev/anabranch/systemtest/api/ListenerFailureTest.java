@@ -24,7 +24,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A defect in the indexing of one workflow's transition must stop only that workflow. */
 class ListenerFailureTest {
@@ -69,11 +68,9 @@ class ListenerFailureTest {
     assertQuarantine(west);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The node does not rebuild a workflow whose change has failed until it restarts",
-      withExceptions = ApiException.class)
-  void workflowQuarantinedAtAStandbyCanBeTerminatedAfterAFailover()
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workflowQuarantinedAtAStandbyCanBeTerminatedAfterAFailover(boolean failsAtTermination)
       throws ReflectiveOperationException {
     Scenario scenario = Scenario.start(ONE_PARTITION.withNodesPerSite(1));
     hasDefect = false;
@@ -89,9 +86,14 @@ class ListenerFailureTest {
     scenario.runFor(Duration.ofSeconds(10));
     west.failOverGracefully();
     scenario.runFor(Duration.ofMinutes(5));
+    hasDefect = failsAtTermination;
     west.terminateWorkflow(FAULTY_ID);
 
     assertThat(west.listRuns()).allMatch(run -> run.hasCloseTime());
+    assertThat(west.describeRun(FAULTY_ID, "").getWorkflowExecutionInfo().getStatus())
+        .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(west.describeNamespace().getReconciliation().getQuarantinedWorkflowsList())
+        .isEmpty();
   }
 
   private static void assertQuarantine(ScenarioClient client) {

@@ -81,6 +81,11 @@ public final class WorkflowRequest {
     if (policy.isConfirmed()) {
       return waiter
           .awaitCurrentStandby()
+          .thenCompose(
+              _ ->
+                  policy.stopKind() == RequestPolicy.StopKind.STOP
+                      ? partition.prepareRemoval(key)
+                      : CompletableFuture.completedFuture(null))
           .thenCompose(_ -> submitDecision(List.of(), this::admitOperation))
           .thenCompose(waiter::awaitConfirmedStart)
           .thenCompose(_ -> confirmOutcome(handler, stopResponse));

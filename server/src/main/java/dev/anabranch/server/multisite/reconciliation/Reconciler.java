@@ -223,7 +223,7 @@ final class Reconciler {
             new Rebuild(store, entry, () -> new BranchRepair(store, peers, pendingInputs, entry)),
             new CompletableFuture<>());
     rebuilds.put(key, started);
-    String failureReason = store.getFailures().findReason(key);
+    String failureReason = store.getFailures().findReasonToSkipRebuild(key);
     entry.pin();
     Futures.handleOrHalt(
         store.getContext().getRuntime(),
