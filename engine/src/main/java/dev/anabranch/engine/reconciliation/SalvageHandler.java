@@ -24,7 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,7 +156,7 @@ public final class SalvageHandler {
   /** Returns whether {@link #postponeSteps} can have an effect. */
   public static boolean canPostponeSteps(Decision decision) {
     return decision.getContext().settings().getSalvageByInputActivityTypesCount() > 0
-        || followsLosingBranch(decision);
+        || decision.getRun().getLastSalvageVersion() > 0;
   }
 
   /**
@@ -164,12 +164,21 @@ public final class SalvageHandler {
    * tail precede the results of the steps that they caused, and a result precedes the failure and
    * the compensation that followed it. An activity keeps half of its schedule-to-close timeout for
    * its attempts.
+   *
+   * @param canOutcomeArrive gets the version below which tails count. A run that has followed a
+   *     losing branch under one version follows it under the later ones too.
    */
-  public static void postponeSteps(Decision decision, Predicate<PendingActivity> canOutcomeArrive) {
+  public static void postponeSteps(
+      Decision decision, BiPredicate<PendingActivity, Long> canOutcomeArrive) {
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
-      if (Activities.isDispatchable(activity)
-          && (followsLosingBranch(decision) || Activities.isSalvagedByInput(decision, activity))
-          && canOutcomeArrive.test(activity)) {
+      if (!Activities.isDispatchable(activity)) {
+        continue;
+      }
+      long versionBound =
+          Activities.isSalvagedByInput(decision, activity)
+              ? decision.getFailoverVersion()
+              : decision.getRun().getLastSalvageVersion();
+      if (versionBound > 0 && canOutcomeArrive.test(activity, versionBound)) {
         tryPostponeStep(decision, activity);
       }
     }
@@ -212,10 +221,6 @@ public final class SalvageHandler {
   public static boolean supersedesStep(CompletedStep step, CompletedStep known) {
     return known.hasFailureEvent()
         && (!step.hasFailureEvent() || step.getFailoverVersion() > known.getFailoverVersion());
-  }
-
-  private static boolean followsLosingBranch(Decision decision) {
-    return decision.getRun().getLastSalvageVersion() == decision.getFailoverVersion();
   }
 
   private static @Nullable CompletedStep findByPosition(

@@ -154,11 +154,13 @@ public final class WorkflowTransaction {
     }
   }
 
-  private boolean canOutcomeArrive(PendingActivity activity) {
+  private boolean canOutcomeArrive(PendingActivity activity, long versionBound) {
+    List<HistorySegment> segments =
+        entry.getTree().getSegments().stream()
+            .filter(segment -> segment.getFailoverVersion() < versionBound)
+            .toList();
     return awaitsResultScan()
-        || replication
-            .lagWindows()
-            .awaitsOutcome(getKey(), entry.getTree().getSegments(), activity);
+        || replication.lagWindows().awaitsOutcome(getKey(), segments, activity);
   }
 
   /** Returns whether the state cannot tell which results are unused, and the reconciler will. */

@@ -94,6 +94,31 @@ class PartialTailTest extends PaymentFixture {
     assertThat(getStepResults(west)).containsExactly("reserve@east");
   }
 
+  /** The fetch has re-injected every signal, and its outcomes are only at the first new site. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepWaitsForItsOutcomeAfterAFurtherFailover(boolean isForced) {
+    String firstSignal = strandFirstSignal();
+    runCharge(east, "reserve");
+    runCharge(east, "release");
+    receiveFirstPart(firstSignal);
+    scheduleCharges(central, "reserve");
+    scenario.runFor(MAX_STEP_WAIT);
+
+    if (isForced) {
+      west.getClient().failOverByForce();
+    } else {
+      west.getClient().failOverGracefully();
+    }
+    scheduleCharges(west, "release");
+    runCharge(west, "live");
+
+    assertThat(getStepResults(west)).containsExactly("reserve@east", "release@east", "live@west");
+    assertThat(west.getClient().getHistory(OTHER_ID, "")).hasSizeLessThan(SIGNAL_COUNT);
+    finishScenario();
+    assertThat(listRepeatedSteps(west)).isEmpty();
+  }
+
   @Test
   void strandedMessageLeavesOnceItsSenderHasItsOwnTail() {
     strandMessage();

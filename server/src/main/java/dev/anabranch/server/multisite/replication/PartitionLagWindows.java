@@ -135,11 +135,11 @@ final class PartitionLagWindows implements LagWindows {
     if (latest == null || version >= latest.getVersion()) {
       return null;
     }
-    List<Watermark> bounds = latest.getDescriptor().getActivation().getWatermarksList();
     OriginLog log = logs.findLog(namespaceId, version);
     return log != null
-            && segment.getLastSequence() > Watermarks.getOrStart(bounds, version).getSequence()
             && isArriving(log)
+            && segment.getLastSequence()
+                > getWindowStart(namespaceId, version, version + 1).getSequence()
         ? log
         : null;
   }
