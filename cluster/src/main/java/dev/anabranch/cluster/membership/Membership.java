@@ -74,6 +74,7 @@ public final class Membership {
             options,
             runtime.getClock(),
             runtime.getRandom(),
+            runtime.getBackgroundExecutor(),
             transport,
             router,
             view,

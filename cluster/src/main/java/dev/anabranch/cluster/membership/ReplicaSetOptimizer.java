@@ -63,7 +63,7 @@ final class ReplicaSetOptimizer {
     while (hasSwapped) {
       hasSwapped = false;
       for (int partition = 0; partition < placements.size(); partition++) {
-        Swap swap = optimizer.findBestSwap(partition, new BitSet());
+        Swap swap = optimizer.findBestSwap(partition, new BitSet(), new BitSet());
         if (swap != null) {
           optimizer.applySwap(swap);
           hasSwapped = true;
@@ -88,8 +88,8 @@ final class ReplicaSetOptimizer {
       Swap swap =
           changedPartitions.get(partition)
               ? null
-              : optimizer.findBestSwap(partition, changedPartitions);
-      if (swap != null && !changedNodes.get(swap.node()) && !changedNodes.get(swap.otherNode())) {
+              : optimizer.findBestSwap(partition, changedPartitions, changedNodes);
+      if (swap != null) {
         optimizer.applySwap(swap);
         changedPartitions.set(partition);
         changedPartitions.set(swap.otherPartition());
@@ -135,12 +135,15 @@ final class ReplicaSetOptimizer {
     return sum / (optimalSum * (nodesByPartition[0].length - 1));
   }
 
-  private @Nullable Swap findBestSwap(int partition, BitSet excludedPartitions) {
+  private @Nullable Swap findBestSwap(
+      int partition, BitSet excludedPartitions, BitSet excludedNodes) {
     Swap bestSwap = null;
     long bestGain = 0;
     for (int node : nodesByPartition[partition].clone()) {
       for (int otherNode = 0; otherNode < nodeNames.size(); otherNode++) {
-        if (!hasHigherWeight(partition, node, otherNode)
+        if (excludedNodes.get(node)
+            || excludedNodes.get(otherNode)
+            || !hasHigherWeight(partition, node, otherNode)
             || !canReplace(partition, node, otherNode)) {
           continue;
         }

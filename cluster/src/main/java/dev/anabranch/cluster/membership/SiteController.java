@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -102,7 +103,7 @@ final class SiteController implements GroupLeader {
             tracker,
             view,
             context.hasLease());
-    this.swapScheduler = new SwapScheduler(clock, tracker, site, hasLease);
+    this.swapScheduler = new SwapScheduler(clock, context.executor(), tracker, site, hasLease);
     this.slowNodeDetector = new SlowNodeDetector(context.clock(), tracker);
     this.lostPartitionDetector = new LostPartitionDetector(tracker);
     this.stagedState = state;
@@ -114,6 +115,7 @@ final class SiteController implements GroupLeader {
       MembershipOptions options,
       NodeClock clock,
       RandomGenerator random,
+      Executor executor,
       Transport transport,
       GroupRouter router,
       ClusterView view,

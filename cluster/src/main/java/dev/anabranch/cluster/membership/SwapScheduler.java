@@ -10,8 +10,11 @@ import dev.anabranch.protocol.membership.SiteState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link ReplicaSetOptimizer} on a site that has data, one round at a time. Its moves can
@@ -23,38 +26,65 @@ final class SwapScheduler {
 
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(30);
 
+  private record Plan(SiteState state, CompletableFuture<List<Placement>> placements) {}
+
   private final NodeClock clock;
+  private final Executor executor;
   private final MemberTracker tracker;
   private final String site;
   private final BooleanSupplier hasLease;
   private long nextRoundNanos;
+  private @Nullable Plan plan;
 
-  SwapScheduler(NodeClock clock, MemberTracker tracker, String site, BooleanSupplier hasLease) {
+  SwapScheduler(
+      NodeClock clock,
+      Executor executor,
+      MemberTracker tracker,
+      String site,
+      BooleanSupplier hasLease) {
     this.clock = clock;
+    this.executor = executor;
     this.tracker = tracker;
     this.site = site;
     this.hasLease = hasLease;
     nextRoundNanos = clock.getMonotonicNanos();
   }
 
-  /** Returns {@code state} with the swaps of the next round, if one is due and has any. */
+  /**
+   * Returns {@code state} with the swaps of the next round, once they are planned. That can take
+   * seconds, which the loop that renews the lease does not have.
+   */
   Optional<SiteState> planRound(SiteState state) {
+    if (plan != null && plan.placements().isDone()) {
+      List<Placement> placements = plan.placements().join();
+      boolean isCurrent = plan.state().equals(state);
+      plan = null;
+      return isCurrent && canSwap(state) && !placements.equals(state.getPartitionsList())
+          ? Optional.of(SiteStates.replacePlacements(state, placements))
+          : Optional.empty();
+    }
     long nowNanos = clock.getMonotonicNanos();
-    if (nowNanos - nextRoundNanos < 0) {
-      return Optional.empty();
+    if (plan == null && nowNanos - nextRoundNanos >= 0) {
+      nextRoundNanos = nowNanos + ROUND_INTERVAL.toNanos();
+      if (canSwap(state)) {
+        plan =
+            new Plan(
+                state,
+                CompletableFuture.supplyAsync(
+                    () ->
+                        ReplicaSetOptimizer.planNextSwaps(
+                            state.getMembersList(), state.getPartitionsList()),
+                    executor));
+      }
     }
-    nextRoundNanos = nowNanos + ROUND_INTERVAL.toNanos();
-    if (!hasLease.getAsBoolean()
-        || !hasHealthyNodes(state)
-        || !IntStream.range(0, state.getPartitionsCount())
-            .allMatch(index -> isSettled(state, GroupId.forPartition(index)))) {
-      return Optional.empty();
-    }
-    List<Placement> placements =
-        ReplicaSetOptimizer.planNextSwaps(state.getMembersList(), state.getPartitionsList());
-    return placements.equals(state.getPartitionsList())
-        ? Optional.empty()
-        : Optional.of(SiteStates.replacePlacements(state, placements));
+    return Optional.empty();
+  }
+
+  private boolean canSwap(SiteState state) {
+    return hasLease.getAsBoolean()
+        && hasHealthyNodes(state)
+        && IntStream.range(0, state.getPartitionsCount())
+            .allMatch(index -> isSettled(state, GroupId.forPartition(index)));
   }
 
   private boolean hasHealthyNodes(SiteState state) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import dev.anabranch.protocol.membership.SiteStatus;
 import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
+import dev.anabranch.simulator.environment.BackgroundTaskHold;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
@@ -55,6 +56,26 @@ final class ReplicaSwapTest {
         .allMatch(entry -> entry.getCount() == 8);
     IntStream.range(0, WORKFLOW_COUNT)
         .forEach(index -> east.getClient().awaitResult("shipment-" + index));
+    scenario.finish();
+  }
+
+  @Test
+  void plansOffTheLoopAndDiscardsThePlanAfterAChangeOfMembers() {
+    IntStream.range(0, 3).forEach(_ -> east.addNode());
+    scenario.runFor(Duration.ofMinutes(1));
+    List<BackgroundTaskHold> holds =
+        east.getNodes().stream()
+            .map(node -> node.getMachine().holdBackgroundTask("SwapScheduler"))
+            .toList();
+    scenario.runFor(Duration.ofMinutes(10));
+    assertThat(holds).filteredOn(BackgroundTaskHold::hasTask).hasSize(1);
+    east.addNode();
+    scenario.runFor(Duration.ofMinutes(11));
+
+    holds.stream().filter(BackgroundTaskHold::hasTask).forEach(BackgroundTaskHold::releaseTask);
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(HashMultiset.create(Iterables.concat(listVoters())).elementSet()).hasSize(7);
     scenario.finish();
   }
 
