@@ -17,8 +17,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Adds the backlog rows of one partition to the node's gauges and statistics during a session.
@@ -27,12 +32,26 @@ import org.jspecify.annotations.Nullable;
  * <p>The count is the rows at the start of the session plus the changes since. The scan's snapshot
  * can include some of those changes, so the first change of a row decides whether it existed at the
  * start.
+ *
+ * <p>Clients choose the queues and priorities, so the counters can exceed their share of the heap.
+ * The partition then has no count, as before its scan, until a later scan fits.
  */
 final class BacklogCounter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration RECOUNT_DELAY = Duration.ofMinutes(1);
+  private static final Logger LOG = LoggerFactory.getLogger(BacklogCounter.class);
+
+  /** A label's objects here and in the statistics, and the namespace ID. */
+  private static final int LABEL_OVERHEAD_BYTES = 500;
 
   /** A namespace that is created again shares its meters with the deleted one. */
-  private record QueueLabel(QueueKey queue, QueueStatistics.RowGroup group, QueueMeters meters) {}
+  private record QueueLabel(QueueKey queue, QueueStatistics.RowGroup group, QueueMeters meters) {
+    long estimateBytes() {
+      return LABEL_OVERHEAD_BYTES
+          + PollRequest.estimateBytes(queue.name())
+          + PollRequest.estimateBytes(queue.versionId());
+    }
+  }
 
   private record FirstChange(QueueLabel label, boolean isRemoval) {}
 
@@ -42,6 +61,7 @@ final class BacklogCounter {
   private final NamespaceDirectory directory;
   private final Map<QueueLabel, Long> rowCounts = new HashMap<>();
   private boolean isCounted;
+  private boolean isSuspended;
 
   /** By row key. Null after the scan. */
   private @Nullable Map<ByteString, FirstChange> firstChanges = new ConcurrentHashMap<>();
@@ -60,6 +80,10 @@ final class BacklogCounter {
 
   /** {@code increment} is 1 for a new row and -1 for a deleted one. */
   void recordChange(BacklogRow row, int increment) {
+    if (isSuspended) {
+      statistics.recordUncountedChange(row.queue(), increment);
+      return;
+    }
     QueueLabel label = getLabel(row);
     if (firstChanges != null) {
       firstChanges.putIfAbsent(
@@ -73,6 +97,7 @@ final class BacklogCounter {
     for (QueueLabel label : List.copyOf(rowCounts.keySet())) {
       if (isDeleted(label)) {
         publishChange(label, -requireNonNull(rowCounts.remove(label)));
+        statistics.addCounterBytes(-label.estimateBytes());
       }
     }
   }
@@ -86,12 +111,44 @@ final class BacklogCounter {
 
   /** Call it when the session has closed. */
   void close() {
+    if (isSuspended) {
+      isSuspended = false;
+      statistics.addSuspendedPartitions(-1);
+    }
     if (isCounted) {
       isCounted = false;
       statistics.removeCountedPartition(session.getGroupId().index());
     }
     rowCounts.forEach((label, count) -> publishChange(label, -count));
+    statistics.addCounterBytes(-estimateBytes(rowCounts.keySet()));
     rowCounts.clear();
+  }
+
+  private void suspendCount() {
+    if (!session.isOpen()) {
+      return;
+    }
+    LOG.warn(
+        "The backlog of {} is not counted for {} s: the counters of this node's queues and priorities exceed an eighth of the heap",
+        session.getGroupId(),
+        RECOUNT_DELAY.toSeconds());
+    close();
+    isSuspended = true;
+    statistics.addSuspendedPartitions(1);
+    firstChanges = null;
+    session
+        .getLoop()
+        .schedule(
+            RECOUNT_DELAY,
+            () -> {
+              if (isSuspended && session.isOpen()) {
+                restartCount();
+              }
+            });
+  }
+
+  private static long estimateBytes(Set<QueueLabel> labels) {
+    return labels.stream().mapToLong(QueueLabel::estimateBytes).sum();
   }
 
   /** The labels need the names of the namespaces. */
@@ -114,8 +171,9 @@ final class BacklogCounter {
         counts -> {
           if (firstChanges == changes) {
             firstChanges = null;
-            counts.forEachEntry(this::addRows);
-            if (session.isOpen()) {
+            counts.ifPresentOrElse(
+                initial -> initial.forEachEntry(this::addRows), this::suspendCount);
+            if (session.isOpen() && !isSuspended) {
               isCounted = true;
               statistics.addCountedPartition(session.getGroupId().index());
             }
@@ -128,29 +186,44 @@ final class BacklogCounter {
     session.getLoop().schedule(RETRY_DELAY, this::startScan);
   }
 
-  private Multiset<QueueLabel> countInitialRows(
+  /** Returns no counts if they do not fit. */
+  private Optional<Multiset<QueueLabel>> countInitialRows(
       KeyValueReader reader, Map<ByteString, FirstChange> changes) {
     Multiset<QueueLabel> counts = HashMultiset.create();
     changes.values().stream()
         .filter(FirstChange::isRemoval)
         .forEach(change -> counts.add(change.label()));
-    reader.scan(
-        PartitionTable.TASK_BACKLOG.startKey().build(),
-        PartitionTable.TASK_BACKLOG.startKey().buildPrefixEnd(),
-        (key, value) -> {
-          if (!changes.containsKey(ByteString.copyFrom(key))) {
-            counts.add(getLabel(BacklogRow.parseRow(key, value)));
-          }
-          return true;
-        });
-    return counts;
+    var fits = new AtomicBoolean(statistics.addCounterBytes(estimateBytes(counts.elementSet())));
+    try {
+      reader.scan(
+          PartitionTable.TASK_BACKLOG.startKey().build(),
+          PartitionTable.TASK_BACKLOG.startKey().buildPrefixEnd(),
+          (key, value) -> {
+            if (!changes.containsKey(ByteString.copyFrom(key))) {
+              QueueLabel label = getLabel(BacklogRow.parseRow(key, value));
+              if (counts.add(label, 1) == 0) {
+                fits.set(statistics.addCounterBytes(label.estimateBytes()));
+              }
+            }
+            return fits.get();
+          });
+    } finally {
+      statistics.addCounterBytes(-estimateBytes(counts.elementSet()));
+    }
+    return fits.get() ? Optional.of(counts) : Optional.empty();
   }
 
   private void addRows(QueueLabel label, long count) {
-    if (session.isOpen() && !isDeleted(label)) {
-      rowCounts.merge(label, count, Long::sum);
-      rowCounts.remove(label, 0L);
-      publishChange(label, count);
+    if (!session.isOpen() || isSuspended || isDeleted(label)) {
+      return;
+    }
+    int previousSize = rowCounts.size();
+    rowCounts.merge(label, count, Long::sum);
+    rowCounts.remove(label, 0L);
+    publishChange(label, count);
+    long addedBytes = (rowCounts.size() - previousSize) * label.estimateBytes();
+    if (!statistics.addCounterBytes(addedBytes) && addedBytes > 0) {
+      suspendCount();
     }
   }
 

@@ -94,7 +94,8 @@ public final class Matcher {
             "bytes of this namespace's polled task queues on this node", memoryBytes);
     rendezvous = new Rendezvous(context);
     rateLimitNotices = new RateLimitNotices(context);
-    statistics = new QueueStatistics(runtime.getClock(), context.backlogPacer());
+    statistics =
+        new QueueStatistics(runtime.getClock(), context.backlogPacer(), runtime.getHeapBytes() / 8);
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
     transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
@@ -367,7 +368,7 @@ public final class Matcher {
   }
 
   private void handleFirstPoll(QueueKey key) {
-    if (statistics.hasRows(key)) {
+    if (statistics.canHaveRows(key)) {
       firstPollListeners.forEach(listener -> listener.accept(key));
     }
   }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
@@ -44,6 +45,9 @@ final class QueueStatistics {
   private final NodeClock clock;
   private final BacklogPacer pacer;
   private final long originNanos;
+  private final long maxCounterBytes;
+  private final AtomicLong suspendedPartitionCount = new AtomicLong();
+  private final AtomicLong counterBytes = new AtomicLong();
 
   /** By unversioned queue. */
   private final Map<QueueKey, Map<RowGroup, Long>> rowCounts = new ConcurrentHashMap<>();
@@ -53,7 +57,8 @@ final class QueueStatistics {
 
   private final Multiset<Integer> countedPartitions = ConcurrentHashMultiset.create();
 
-  QueueStatistics(NodeClock clock, BacklogPacer pacer) {
+  QueueStatistics(NodeClock clock, BacklogPacer pacer, long maxCounterBytes) {
+    this.maxCounterBytes = maxCounterBytes;
     this.pacer = pacer;
     this.clock = clock;
     this.originNanos = clock.getMonotonicNanos();
@@ -70,6 +75,18 @@ final class QueueStatistics {
           counts.remove(group, 0L);
           return counts.isEmpty() ? null : counts;
         });
+  }
+
+  /**
+   * Returns whether the counters of all partitions still fit. {@code byteCount} can be negative.
+   */
+  boolean addCounterBytes(long byteCount) {
+    return counterBytes.addAndGet(byteCount) <= maxCounterBytes;
+  }
+
+  /** For a change in a partition whose rows are not counted. */
+  void recordUncountedChange(QueueKey source, long increment) {
+    pacer.recordRowChange(source, increment > 0);
   }
 
   /** Call it after a leader has added all rows of its partition. */
@@ -90,8 +107,13 @@ final class QueueStatistics {
     return CountedPartitions.newBuilder().addAllIndexes(indexes).build();
   }
 
-  boolean hasRows(QueueKey queue) {
-    return rowCounts.containsKey(queue.removeVersion());
+  /** Counts the partitions whose counters did not fit. {@code increment} is 1 or -1. */
+  void addSuspendedPartitions(int increment) {
+    suspendedPartitionCount.addAndGet(increment);
+  }
+
+  boolean canHaveRows(QueueKey queue) {
+    return suspendedPartitionCount.get() > 0 || rowCounts.containsKey(queue.removeVersion());
   }
 
   Stream<QueueKey> streamNormalQueues() {
