@@ -235,7 +235,8 @@ final class MemoryBudgetScenarioTest {
           .cutRoutes(Route.matchReplication().and(Route.matchOneWay("central", "west")));
       List<BackgroundTaskHold> holds = holdReads(2, readerName);
       west.startNodes();
-      scenario.waitUntil("the first reads", holds.getLast()::hasTask);
+      // The link's initial window admits four reads, which can all wait on one loop.
+      scenario.waitUntil("the first read", holds.getFirst()::hasTask);
       scenario.runFor(Duration.ofSeconds(5));
       scenario.getNetwork().holdFrames(Route.matchOneWay("west", "east"));
       releaseReads(holds);
