@@ -18,4 +18,7 @@ Nothing bounded a task's wait below the 3 minutes in which every workflow must c
 
 ## Results
 
-The first 500 seeds with faults found no bug in matching. One failed for [another cause](bugs/update-refused-after-its-run-is-deleted.md). Thirty seeds without faults passed.
+The first 500 seeds with faults found no bug in matching. One failed for [another cause](bugs/update-refused-after-its-run-is-deleted.md). Two of 120 seeds without faults found [a bug in the rate per key](bugs/key-rate-spent-on-ended-tasks.md).
+
+The invariant does not replace `BacklogInvariant`. With the row of a first activity deleted on purpose, as in [clients-2](bugs/second-activity-deletes-backlog-row.md), ten seeds without faults passed.
+The probable reason is that the task's offer outlives its row for longer than these backlogs last.

@@ -10,6 +10,7 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,20 @@ class StaleOfferTest extends QueueFixture {
     scenario.runFor(Duration.ofSeconds(10));
 
     assertThat(poll).isNotDone();
+  }
+
+  @Test
+  void endedTasksDoNotCountTowardsTheRateOfTheirKey() {
+    updateConfig(createUpdate().setUpdateFairnessKeyRateLimitDefault(createRate(1)));
+    scheduleActivities("", 0, 1, 10);
+    worker.getClient().terminateWorkflow("workflow-0");
+    scheduleActivities("", 0, 1, 1);
+    List<PollActivityTaskQueueResponse> tasks = new ArrayList<>();
+
+    startPollers(worker, 2, tasks::add);
+    scenario.runFor(Duration.ofMillis(900));
+
+    assertThat(tasks).hasSize(1);
   }
 
   @Test

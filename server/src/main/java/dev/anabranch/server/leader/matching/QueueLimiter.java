@@ -85,6 +85,7 @@ final class QueueLimiter implements SlotLedger.Listener {
     TokenBucket keyRate = ratesByKey.get(hint.getFairnessKey());
     if (keyRate != null) {
       keyRate.returnTokens(1);
+      resumeKey(hint.getFairnessKey());
     }
     ledger.freePermit(hint.getPermitId());
   }
