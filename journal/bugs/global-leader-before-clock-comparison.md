@@ -10,4 +10,4 @@
 - **Cost.** If a site is down and the other two clocks disagree, a starting global leader waits up to 2 s.
   A failover does not, because a running node has compared its clock. With the global leader at the dead site, the first write came after 6.62 s before and after the fix (means of 16 simulated runs).
 - **A test that this exposed.** `MemoryBudgetScenarioTest.logsOfAllPartitionsShareOneWindow` timed out in its setup, which waited for a held read on each of two loops. The link's initial window admits four reads, and
-  with the shifted random numbers all four were on one loop. The setup now waits for the first read. Both holds and the assertion are unchanged.
+  with the shifted random numbers all four were on one loop. The setup now waits for the first read, and later cancels a hold that has got none. The assertion is unchanged.

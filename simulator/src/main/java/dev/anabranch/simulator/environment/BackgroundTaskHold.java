@@ -11,6 +11,7 @@ public final class BackgroundTaskHold {
   private final String submitterName;
 
   private @Nullable Runnable submission;
+  private boolean isCanceled;
 
   BackgroundTaskHold(String submitterName) {
     this.submitterName = submitterName;
@@ -24,9 +25,17 @@ public final class BackgroundTaskHold {
     requireNonNull(submission, () -> submitterName + " has submitted no task to hold").run();
   }
 
+  /** Releases the task if there is one, and holds no later one otherwise. */
+  public void cancelHold() {
+    isCanceled = true;
+    if (hasTask()) {
+      releaseTask();
+    }
+  }
+
   /** Returns true if the hold keeps {@code candidate}, which submits a task, for later. */
   boolean tryHold(Runnable candidate) {
-    if (submission != null || !isCalledBySubmitter()) {
+    if (isCanceled || submission != null || !isCalledBySubmitter()) {
       return false;
     }
     submission = candidate;

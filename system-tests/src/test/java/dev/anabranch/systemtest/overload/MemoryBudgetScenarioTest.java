@@ -239,7 +239,7 @@ final class MemoryBudgetScenarioTest {
       scenario.waitUntil("the first read", holds.getFirst()::hasTask);
       scenario.runFor(Duration.ofSeconds(5));
       scenario.getNetwork().holdFrames(Route.matchOneWay("west", "east"));
-      releaseReads(holds);
+      holds.forEach(BackgroundTaskHold::cancelHold);
       scenario.runFor(Duration.ofMillis(900));
     }
 
