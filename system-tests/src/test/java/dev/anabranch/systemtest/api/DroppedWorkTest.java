@@ -3,20 +3,26 @@ package dev.anabranch.systemtest.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.api.frontend.CallHeaders;
 import dev.anabranch.simulator.client.RequestFactory;
+import dev.anabranch.simulator.environment.BackgroundTaskHold;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
 import io.grpc.MethodDescriptor;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Work whose client cannot receive the outcome. */
@@ -61,6 +67,40 @@ class DroppedWorkTest {
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(node.getCounterTotal("anabranch.partition.loads")).isBetween(1L, callCount / 10L);
+  }
+
+  @Test
+  void burstOfStartsIsVisibleInTheQueueAndIsRefusedBeforeItsAttemptsTimeOut() {
+    var holds =
+        Stream.generate(() -> node.getMachine().holdBackgroundTask("WorkflowCache"))
+            .limit(24)
+            .toList();
+    var starts =
+        IntStream.range(0, 200)
+            .mapToObj(
+                index ->
+                    scenario
+                        .getRequests()
+                        .createStart("cold-" + index, Payloads.getDefaultInstance()))
+            .map(
+                request ->
+                    sendCall(
+                        WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+                        request,
+                        createContext(Duration.ofMinutes(1))))
+            .toList();
+    scenario.runFor(Duration.ofSeconds(4));
+    double waitingCount = node.getGaugeValue("anabranch.partition.loads.waiting");
+
+    holds.stream().filter(BackgroundTaskHold::hasTask).forEach(BackgroundTaskHold::releaseTask);
+    scenario.waitUntil("the answers", () -> starts.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(starts)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .map(start -> ApiException.fromFailure(start.exceptionNow()).getCode())
+        .hasSize(200 - 24)
+        .containsOnly(Code.RESOURCE_EXHAUSTED);
+    assertThat(waitingCount).isEqualTo(200 - 24);
   }
 
   private CallContext createContext(Duration timeout) {

@@ -22,8 +22,10 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Sums the statuses of the partitions that answered into the lag and windows of a namespace. */
 record ReplicationSummary(
@@ -32,11 +34,23 @@ record ReplicationSummary(
   /** Five intervals of the heartbeat on an idle log. */
   private static final Duration MAX_CURRENT_AGE = Duration.ofSeconds(10);
 
+  /** A large site always has a partition whose leader has just changed. */
   List<PeerLag> listLags() {
+    Set<String> answeringSites =
+        partitions.stream()
+            .flatMap(partition -> partition.getPeersList().stream())
+            .filter(PeerLag::getReachable)
+            .map(PeerLag::getSite)
+            .collect(Collectors.toSet());
     Map<String, PeerLag> lagsBySite = new LinkedHashMap<>();
     for (PartitionStatus partition : partitions) {
       for (PeerLag lag : partition.getPeersList()) {
-        lagsBySite.merge(lag.getSite(), lag, ReplicationSummary::addLags);
+        boolean isReachable =
+            lag.getReachable() || (lag.getReconnecting() && answeringSites.contains(lag.getSite()));
+        lagsBySite.merge(
+            lag.getSite(),
+            lag.toBuilder().setReachable(isReachable).clearReconnecting().build(),
+            ReplicationSummary::addLags);
       }
     }
     return List.copyOf(lagsBySite.values());

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class PeerSite {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerSite.class);
   private static final Duration EXCHANGE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MAX_RECONNECTION_TIME = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
   /** With more pending namespaces, the retries to an unreachable peer are empty requests. */
@@ -60,6 +61,7 @@ final class PeerSite {
   private long nextLagReportNanos;
   private @Nullable ScheduledTask nextExchange;
   private Reachability reachability = Reachability.UNKNOWN;
+  private long disconnectionNanos;
 
   PeerSite(
       ReplicationSession session,
@@ -80,6 +82,7 @@ final class PeerSite {
     this.backlogWindow =
         new BacklogWindow(session, session.context().getBudgets(site).backlogMemory());
     this.nextLagReportNanos = session.getMonotonicNanos();
+    this.disconnectionNanos = session.getMonotonicNanos();
     this.peers = peers;
     this.segmentPermits = new SegmentPermits(session, site, backlogWindow);
     this.timeouts = new CallTimeouts(session, site);
@@ -105,6 +108,14 @@ final class PeerSite {
 
   long getAcceptedSequence(OriginLog log) {
     return confirmations.getAcceptedSequence(site, log);
+  }
+
+  /**
+   * Returns whether a change of leader, here or at the peer, can explain that it is not reachable.
+   */
+  boolean isReconnecting() {
+    return reachability != Reachability.REACHABLE
+        && session.getMonotonicNanos() - disconnectionNanos < MAX_RECONNECTION_TIME.toNanos();
   }
 
   Reachability getReachability() {
@@ -265,6 +276,7 @@ final class PeerSite {
 
   void handleCallFailure(ApiException error) {
     if (reachability == Reachability.REACHABLE) {
+      disconnectionNanos = session.getMonotonicNanos();
       LOGGER.debug(
           "Replication of {} to site {} stopped: {}",
           session.leader().getGroupId(),

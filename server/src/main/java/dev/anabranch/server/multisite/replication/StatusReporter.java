@@ -54,6 +54,7 @@ record StatusReporter(
         PeerLag.newBuilder()
             .setSite(peer.getSite())
             .setReachable(peer.getReachability() == PeerSite.Reachability.REACHABLE)
+            .setReconnecting(peer.isReconnecting())
             .setReceivingSnapshot(peer.isTransferringSnapshot(namespaceId));
     for (OriginLog log : logs.listLogs(namespaceId)) {
       LagTracker tracker = peer.getShipper(log).getLagTracker();

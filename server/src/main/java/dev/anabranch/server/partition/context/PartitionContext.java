@@ -97,7 +97,12 @@ public final class PartitionContext {
     this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory);
     this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
     runtime.getMeterRegistry().gauge("anabranch.pacing.rate", pacingBudget, PacingBudget::getRate);
-    registerQueueGauge("anabranch.partition.loads.waiting", loadBudget);
+    runtime
+        .getMeterRegistry()
+        .gauge(
+            "anabranch.partition.loads.waiting",
+            loadBudget,
+            budget -> budget.getWaitingCount() + newWorkBudget.getWaitingCount());
     registerQueueGauge("anabranch.partition.history.reads.waiting", historyBudget);
     registerQueueGauge("anabranch.partition.task.reads.waiting", taskReadPermits);
   }

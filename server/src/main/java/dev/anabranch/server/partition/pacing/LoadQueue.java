@@ -28,6 +28,12 @@ public final class LoadQueue {
   /** While loads wait longer, calls that add work are refused, so steps in progress can finish. */
   private static final Duration MAX_WAIT_FOR_NEW_WORK = Duration.ofMillis(500);
 
+  /**
+   * A burst is admitted while the queue is still young. Its calls are refused before their node's
+   * attempt of 6 s ends, which would leave their outcome unknown.
+   */
+  private static final Duration MAX_WAIT_OF_ADMITTED_WORK = Duration.ofSeconds(3);
+
   private static final int MAX_QUEUED_LOAD_COUNT = 65_536;
 
   private final StepMetrics stepMetrics;
@@ -102,6 +108,7 @@ public final class LoadQueue {
     return newWorkLimiter.runRead(
         () -> {
           newWorkArrivalNanos.remove();
+          requireWaitBelow(arrivalNanos, MAX_WAIT_OF_ADMITTED_WORK.toMillis());
           return limiter.runRead(load);
         });
   }
