@@ -2,6 +2,7 @@ package dev.anabranch.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.partition.store.HistoryExtents;
 import dev.anabranch.simulator.client.ApiChannel;
 import dev.anabranch.simulator.environment.Scheduler;
@@ -55,6 +56,12 @@ public final class RandomSimulation {
   private static final int SEEDS_PER_QUEUE_CYCLE = 13;
 
   private static final int QUEUE_SEED_COUNT = 5;
+
+  /** Of 13 seeds, one restores two sites and one has clocks that are off by weeks. */
+  private static final int SEEDS_PER_VARIANT_CYCLE = 13;
+
+  private static final int RESTORE_VARIANT = 9;
+  private static final int WRONG_CLOCK_VARIANT = 10;
 
   private final VirtualEnvironment environment;
   private final Scheduler scheduler;
@@ -153,9 +160,8 @@ public final class RandomSimulation {
       faults.start();
     }
     checkBacklogPeriodically(scenario, 0);
-    scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45) + (reclaimsTombstones ? 30 : 0)));
+    runFaults(scenario, options, faults);
 
-    faults.stop();
     workloads.forEach(Workload::stop);
     queueLoad.ifPresent(TaskQueueLoad::startCleanup);
     if (injectsFaults && options.seed() % SEEDS_PER_REPLACEMENT_SEED == 0) {
@@ -205,6 +211,25 @@ public final class RandomSimulation {
     return Optional.of(load);
   }
 
+  private void runFaults(Scenario scenario, ScenarioOptions options, FaultSchedule faults) {
+    long variant = injectsFaults ? options.seed() % SEEDS_PER_VARIANT_CYCLE : 0;
+    SiteRestores restores =
+        variant == RESTORE_VARIANT
+            ? new SiteRestores(scenario, environment, options, coverage)
+            : null;
+    if (restores != null) {
+      restores.createBackups();
+    }
+    scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45) + (reclaimsTombstones ? 30 : 0)));
+    faults.stop();
+    if (restores != null) {
+      restores.restoreSites();
+    }
+    if (variant == WRONG_CLOCK_VARIANT) {
+      new WrongClocks(scenario, coverage).injectFaults();
+    }
+  }
+
   private void countCoverage(Scenario scenario) {
     EventCounter events = scenario.getEventCounter();
     events.getCounts().forEachEntry(coverage::addCount);
@@ -214,8 +239,10 @@ public final class RandomSimulation {
     scenario.getSites().forEach(coverage::countMeters);
     for (String namespace : namespaces) {
       String site = scenario.getSites().getFirst().getName();
-      coverage.countFailovers(
-          scenario.createClient(site, namespace).describeNamespace().getNamespace());
+      NamespaceRecord record =
+          scenario.createClient(site, namespace).describeNamespace().getNamespace();
+      coverage.countFailovers(record);
+      new DeletionTimeCheck(scenario).checkNamespace(record);
     }
   }
 

@@ -178,6 +178,17 @@ public final class SimulatedSite {
     requireNonNull(restorationListeners.get(images)).run();
   }
 
+  /**
+   * Call it before a backup begins. Run the result when the site's disks have been wiped for it.
+   */
+  public Runnable observeBackup() {
+    Runnable revert = monitor.observeCopyOfAllDisks(name);
+    return () -> {
+      revert.run();
+      expectSecondFounding();
+    };
+  }
+
   /** Tells the invariants that some nodes will found the site again, with new terms and logs. */
   public void expectSecondFounding() {
     monitor.observeLossOfAllDisks(name);
