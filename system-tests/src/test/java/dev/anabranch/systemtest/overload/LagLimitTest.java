@@ -32,6 +32,7 @@ final class LagLimitTest extends ThreeSiteFixture {
   private static final int LINK_BYTES_PER_SECOND = 100_000;
   private static final int SIGNAL_BYTES = 10_000;
   private static final int WORKFLOW_COUNT = 10;
+  private static final int TERMINATION_COUNT = 90;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Long> lagMillis = new ArrayList<>();
@@ -52,6 +53,26 @@ final class LagLimitTest extends ThreeSiteFixture {
 
     assertThat(Collections.max(lagMillis)).isBetween(1_000L, 5_000L);
     assertThat(acceptedCount * SIGNAL_BYTES).isGreaterThan(30L * LINK_BYTES_PER_SECOND);
+  }
+
+  /** Otherwise a failover must first copy an unbounded backlog from one standby to the other. */
+  @Test
+  void oneStandbyStaysWithinTheLimitInAllPartitionsBesideControlOperations() {
+    for (int index = 0; index < TERMINATION_COUNT; index++) {
+      east.getClient().startWorkflow("stopped-" + index, AWAIT_RELEASE);
+    }
+    scenario.getNetwork().limitBandwidth(Route.matchSite("east"), LINK_BYTES_PER_SECOND);
+    for (int index = 0; index < TERMINATION_COUNT; index++) {
+      east.getClient()
+          .getChannel()
+          .sendCall(
+              WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+              scenario.getRequests().createTerminate("stopped-" + index),
+              Duration.ofSeconds(10));
+      sendSignalsAtFiveTimesTheBandwidth(/* seconds= */ 1);
+    }
+
+    assertThat(Collections.max(lagMillis)).isBetween(1_000L, 5_000L);
   }
 
   @Test

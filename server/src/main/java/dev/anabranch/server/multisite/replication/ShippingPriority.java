@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Selects the streams of a partition for which a client waits: those of the current log to the
- * least lagging standbys that form a confirmation quorum. Confined to the partition's loop.
+ * least lagging standbys that form a confirmation quorum, or to all standbys if the namespace
+ * limits its lag. Confined to the partition's loop.
  */
 final class ShippingPriority {
   private final ReplicationSession session;
@@ -44,6 +45,11 @@ final class ShippingPriority {
         awaitedNamespaceIds.contains(namespaceId) ? session.findLiveNamespace(namespaceId) : null;
     if (namespace == null || !log.equals(logs.findLatestLog(namespaceId))) {
       return false;
+    }
+    if (namespace.getSettings().hasMaxReplicationLag()) {
+      // A partition writes as fast as its best standby stores. With priority only there, partitions
+      // would keep different standbys current, and each standby would lag without a bound.
+      return true;
     }
     List<String> precedingSites = new ArrayList<>(List.of(session.getLocalSite()));
     peers.listPeers(namespaceId).stream()
