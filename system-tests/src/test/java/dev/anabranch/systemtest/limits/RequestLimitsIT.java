@@ -4,6 +4,7 @@ import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.RESOURCE_EXHAUSTED;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getCreateScheduleMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getListWorkflowExecutionsMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getQueryWorkflowMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRecordWorkerHeartbeatMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod;
@@ -16,13 +17,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.simulator.client.RequestFactory;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthGrpc;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.IndexedValueType;
 import io.temporal.api.enums.v1.TaskQueueType;
+import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.operatorservice.v1.AddSearchAttributesRequest;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
@@ -35,6 +40,7 @@ import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -276,6 +282,80 @@ final class RequestLimitsIT extends LimitsFixture {
         callUntilAdmitted(getClient(transport), getStartWorkflowExecutionMethod(), start.build()),
         INVALID_ARGUMENT,
         "payloads");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void shortensADeepFailure(Transport transport) {
+    Failure failure = Failure.newBuilder().setMessage("root").build();
+    for (int depth = 0; depth < 90; depth++) {
+      failure = Failure.newBuilder().setMessage("outer").setCause(failure).build();
+    }
+    String workflowId = createId();
+    var start = createStart(workflowId).setContinuedFailure(failure).build();
+    assertOk(callUntilAdmitted(getClient(transport), getStartWorkflowExecutionMethod(), start));
+
+    var read = REQUESTS.createHistoryRequest(RequestFactory.createExecution(workflowId, ""));
+    var page = getClient(transport).callMethod(getGetWorkflowExecutionHistoryMethod(), read);
+
+    Failure stored =
+        page.getHistory()
+            .getEvents(0)
+            .getWorkflowExecutionStartedEventAttributes()
+            .getContinuedFailure();
+    assertThat(Stream.iterate(stored, each -> each.getSerializedSize() > 0, Failure::getCause))
+        .map(Failure::getMessage)
+        .hasSizeBetween(60, 80)
+        .endsWith("root");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void truncatesAnError(Transport transport) {
+    var list =
+        REQUESTS.createList().toBuilder().setQuery("Unknown" + "a".repeat(5_000) + " = 1").build();
+
+    Status status =
+        callUntilAdmitted(getClient(transport), getListWorkflowExecutionsMethod(), list);
+
+    assertThat(status.getCode()).isEqualTo(INVALID_ARGUMENT);
+    assertThat(status.getDescription()).endsWith("...").hasSize(2_000 + "...".length());
+  }
+
+  @Test
+  void limitsTimestamps() {
+    var request = createSchedule(createId());
+    request.getScheduleBuilder().getSpecBuilder().setEndTime(Timestamps.MAX_VALUE);
+    assertOk(callUntilAdmitted(http, getCreateScheduleMethod(), request.build()));
+
+    request
+        .getScheduleBuilder()
+        .getSpecBuilder()
+        .getEndTimeBuilder()
+        .setSeconds(Timestamps.MAX_VALUE.getSeconds() + 1);
+    assertRefusal(
+        callUntilAdmitted(grpc, getCreateScheduleMethod(), request.build()),
+        INVALID_ARGUMENT,
+        9_999);
+  }
+
+  @Test
+  void limitsHealthRequest() {
+    IntFunction<Status> sendCheck =
+        byteCount ->
+            grpc.getStatus(
+                    HealthGrpc.getCheckMethod(),
+                    HealthCheckRequest.newBuilder().setService("a".repeat(byteCount - 3)).build())
+                .join();
+
+    assertThat(sendCheck.apply(8 << 10).getCode()).isEqualTo(Status.Code.NOT_FOUND);
+    assertRefusal(sendCheck.apply((8 << 10) + 1), RESOURCE_EXHAUSTED, 8 << 10);
+  }
+
+  @Test
+  void limitsUrl() {
+    assertThat(http.getStatusCode("/health?" + "a".repeat(32_000))).isEqualTo(200);
+    assertThat(http.getStatusCode("/health?" + "a".repeat(32 << 10))).isEqualTo(400);
   }
 
   private void checkStartLimit(

@@ -12,6 +12,7 @@ import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRespondA
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateActivityOptionsMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -189,6 +190,42 @@ final class RunLimitsIT extends LimitsFixture {
     assertThat(readHistory(grpc))
         .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
         .hasSize(101);
+  }
+
+  @Test
+  void limitsElementsOfTheState() {
+    Payloads.Builder input = Payloads.newBuilder();
+    IntStream.range(0, 1_000)
+        .forEach(_ -> input.addPayloadsBuilder().setData(ByteString.copyFrom(new byte[10])));
+    assertOk(scheduleActivities(201, input.build()));
+    assertOk(sendSignal(grpc, NO_INPUT));
+    pollTask();
+
+    assertRefusal(sendSignal(http, createPayloads(16 << 10)), RESOURCE_EXHAUSTED, 200_000);
+    completeActivity(NO_INPUT);
+    completeActivity(NO_INPUT);
+    assertOk(sendSignal(http, createPayloads(16 << 10)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void limitsOptionsOfAllActivities(Transport transport) {
+    assertOk(scheduleActivities(2_000, NO_INPUT));
+    IntFunction<Status> sendOptions =
+        length -> {
+          var request = REQUESTS.createActivityOptionsUpdate(workflowId, "step").toBuilder();
+          request
+              .getActivityOptionsBuilder()
+              .getRetryPolicyBuilder()
+              .addNonRetryableErrorTypes("a".repeat(length))
+              .addNonRetryableErrorTypes("b".repeat(length))
+              .addNonRetryableErrorTypes("c".repeat(length));
+          return callUntilAdmitted(
+              getClient(transport), getUpdateActivityOptionsMethod(), request.build());
+        };
+
+    assertRefusal(sendOptions.apply(700), INVALID_ARGUMENT, 4 * MIB);
+    assertOk(sendOptions.apply(600));
   }
 
   private Status sendSignal(ApiClient client, Payloads input) {
