@@ -153,20 +153,14 @@ public final class SalvageHandler {
         && (!Activities.isDispatchable(activity) || tryPostponeStep(decision, activity));
   }
 
-  /** Returns whether {@link #postponeSteps} can have an effect. */
-  public static boolean canPostponeSteps(Decision decision) {
-    return decision.getContext().settings().getSalvageByInputActivityTypesCount() > 0
-        || decision.getRun().getLastSalvageVersion() > 0;
-  }
-
   /**
    * Delays the dispatch of activities whose outcomes can still arrive. The signals of a stranded
    * tail precede the results of the steps that they caused, and a result precedes the failure and
    * the compensation that followed it. An activity keeps half of its schedule-to-close timeout for
    * its attempts.
    *
-   * @param canOutcomeArrive gets the version below which tails count. A run that has followed a
-   *     losing branch under one version follows it under the later ones too.
+   * @param canOutcomeArrive also gets the last version under which the run has followed a losing
+   *     branch, or 0. A step that is salvaged by input always follows one.
    */
   public static void postponeSteps(
       Decision decision, BiPredicate<PendingActivity, Long> canOutcomeArrive) {
@@ -174,11 +168,11 @@ public final class SalvageHandler {
       if (!Activities.isDispatchable(activity)) {
         continue;
       }
-      long versionBound =
+      long followedVersion =
           Activities.isSalvagedByInput(decision, activity)
               ? decision.getFailoverVersion()
               : decision.getRun().getLastSalvageVersion();
-      if (versionBound > 0 && canOutcomeArrive.test(activity, versionBound)) {
+      if (canOutcomeArrive.test(activity, followedVersion)) {
         tryPostponeStep(decision, activity);
       }
     }

@@ -48,9 +48,14 @@ public interface LagWindows {
 
   /**
    * Returns whether such a tail can still bring an outcome of {@code activity}. If so, the
-   * workflow's part of the tail is fetched ahead of the rest.
+   * workflow's part of the tail is fetched ahead of the rest. A stalled tail is awaited for longer
+   * if it is below {@code followedVersion}.
    */
-  boolean awaitsOutcome(WorkflowKey key, List<HistorySegment> segments, PendingActivity activity);
+  boolean awaitsOutcome(
+      WorkflowKey key,
+      List<HistorySegment> segments,
+      PendingActivity activity,
+      long followedVersion);
 
   /**
    * Returns whether a tail that can still arrive would win over a branch that ends in {@code

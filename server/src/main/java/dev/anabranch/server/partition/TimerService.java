@@ -197,7 +197,9 @@ final class TimerService {
                 entry,
                 inputs,
                 update -> {
-                  deadlineHandler.accept(update);
+                  if (!update.awaitsOwnTail()) {
+                    deadlineHandler.accept(update);
+                  }
                   return true;
                 }));
     // The pipeline has logged any failure. The row stays, so the next visit repeats the attempt.

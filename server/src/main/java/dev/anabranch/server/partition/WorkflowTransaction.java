@@ -149,18 +149,26 @@ public final class WorkflowTransaction {
           entry.getLostSteps(),
           entry.getHead().hasMinPendingOriginId() ? entry.getHead().getMinPendingOriginId() : null);
     }
-    if (SalvageHandler.canPostponeSteps(decision)) {
+    if ((awaitsResultScan() || hasPartialTail()) && !awaitsOwnTail()) {
       SalvageHandler.postponeSteps(decision, this::canOutcomeArrive);
     }
   }
 
-  private boolean canOutcomeArrive(PendingActivity activity, long versionBound) {
-    List<HistorySegment> segments =
-        entry.getTree().getSegments().stream()
-            .filter(segment -> segment.getFailoverVersion() < versionBound)
-            .toList();
-    return awaitsResultScan()
-        || replication.lagWindows().awaitsOutcome(getKey(), segments, activity);
+  private boolean canOutcomeArrive(PendingActivity activity, long followedVersion) {
+    return (followedVersion > 0 && awaitsResultScan())
+        || replication
+            .lagWindows()
+            .awaitsOutcome(getKey(), entry.getTree().getSegments(), activity, followedVersion);
+  }
+
+  private boolean hasPartialTail() {
+    for (HistorySegment segment : entry.getTree().getSegments()) {
+      if (segment.getFailoverVersion() < decision.getFailoverVersion()
+          && replication.lagWindows().isInArrivingTail(getKey().namespaceId(), segment)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the state cannot tell which results are unused, and the reconciler will. */
@@ -279,6 +287,16 @@ public final class WorkflowTransaction {
                     .contains(TransitionIds.createId(version, tree.getLastSequence(version))))
         .max()
         .orElse(0);
+  }
+
+  /**
+   * Returns whether the state is an intermediate one of a stranded tail that is arriving. The
+   * server then writes nothing of its own accord, such as a task's start or a timeout, because that
+   * would roll back the rest. A client's write ends the wait.
+   */
+  public boolean awaitsOwnTail() {
+    return decision.getState().getTipId().getFailoverVersion() < decision.getFailoverVersion()
+        && awaitsWinningTail(findArrivingVersion());
   }
 
   /**

@@ -13,6 +13,7 @@ import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +95,88 @@ class PartialTailTest extends PaymentFixture {
     assertThat(getStepResults(west)).containsExactly("reserve@east");
   }
 
+  /** The part that has arrived ends with a waiting workflow task, or with a waiting activity. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partOfAWinningTailDispatchesNothing(boolean endsWithActivity) {
+    startWorkflowsAndHoldReplication();
+    if (endsWithActivity) {
+      scheduleCharges(east, "reserve");
+    } else {
+      sendSignal(east, "first");
+    }
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    if (!endsWithActivity) {
+      scheduleCharges(east, "reserve");
+    }
+    completeCharge(east, startCharge(east));
+    ChargingWorker worker = receivePartWithWorker();
+
+    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
+    finishScenario();
+
+    assertThat(listRollbacks(central)).isEmpty();
+    assertThat(worker.getChargedInputs()).doesNotContain("reserve");
+    assertThat(getStepResults(central)).startsWith("reserve@east");
+  }
+
+  @Test
+  void partOfAWinningTailTimesNothingOut() {
+    startWorkflowsAndHoldReplication();
+    scheduleCharges(east, "reserve");
+    PollActivityTaskQueueResponse task = startCharge(east);
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    completeCharge(east, task);
+    east.killNodes();
+    central.getClient().failOverByForce();
+    scenario.runFor(ATTEMPT_TIMEOUT);
+    restartEastOnLimitedLink();
+
+    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
+    finishScenario();
+
+    assertThat(listRollbacks(central)).isEmpty();
+    assertThat(getStepResults(central)).containsExactly("reserve@east");
+  }
+
+  @Test
+  void stepWaitsForItsOutcomeIfASignalForksAPartOfAWinningTail() {
+    startWorkflowsAndHoldReplication();
+    scheduleCharges(east, "reserve");
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    completeCharge(east, startCharge(east));
+    failOverAndRestartEast();
+    awaitFirstPart();
+
+    runCharge(central, "live");
+
+    finishScenario();
+    assertThat(getStepResults(central)).containsExactlyInAnyOrder("reserve@east", "live@central");
+  }
+
+  /** Its source can also die before it has told where the workflow's tail ends. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void taskOfAWinningTailIsDispatchedOnceNothingMoreCanArrive(boolean doesSourceDie) {
+    startWorkflowsAndHoldReplication();
+    scheduleCharges(east, "reserve");
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    failOverAndRestartEast();
+    awaitFirstPart();
+    if (doesSourceDie) {
+      east.killNodes();
+    }
+
+    long startNanos = scenario.getScheduler().getNowNanos();
+    completeCharge(central, startCharge(central));
+
+    assertThat(getElapsedTime(startNanos))
+        .isLessThan(MAX_STEP_WAIT.plusSeconds(doesSourceDie ? 40 : 0));
+    assertTailIsIncomplete();
+    finishScenario();
+    assertThat(getStepResults(west)).containsExactly("reserve@central");
+  }
+
   /** The fetch has re-injected every signal, and its outcomes are only at the first new site. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -111,10 +194,11 @@ class PartialTailTest extends PaymentFixture {
       west.getClient().failOverGracefully();
     }
     scheduleCharges(west, "release");
+    scenario.runFor(MAX_STEP_WAIT);
     runCharge(west, "live");
 
     assertThat(getStepResults(west)).containsExactly("reserve@east", "release@east", "live@west");
-    assertThat(west.getClient().getHistory(OTHER_ID, "")).hasSizeLessThan(SIGNAL_COUNT);
+    assertTailIsIncomplete();
     finishScenario();
     assertThat(listRepeatedSteps(west)).isEmpty();
   }
@@ -173,12 +257,7 @@ class PartialTailTest extends PaymentFixture {
       east.getClient().signalWorkflow(TARGET_ID, "stranded");
     }
     failOverAndRestartEast();
-    central
-        .getClient()
-        .pollUntil(
-            "the first part of the tail",
-            () -> central.getClient().getHistory(OTHER_ID, ""),
-            events -> events.size() > 2);
+    awaitFirstPart();
 
     sendMessage(central);
     scenario.runFor(MAX_STEP_WAIT);
@@ -287,6 +366,21 @@ class PartialTailTest extends PaymentFixture {
         .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
         .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getSignalName())
         .toList();
+  }
+
+  private void awaitFirstPart() {
+    central
+        .getClient()
+        .pollUntil(
+            "the first part of the tail",
+            () -> central.getClient().getHistory(OTHER_ID, ""),
+            events -> events.size() > 2);
+  }
+
+  private ChargingWorker receivePartWithWorker() {
+    failOverAndRestartEast();
+    awaitFirstPart();
+    return new ChargingWorker(scenario, central);
   }
 
   private void failOverAndRestartEast() {

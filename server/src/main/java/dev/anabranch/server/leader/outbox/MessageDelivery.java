@@ -140,8 +140,7 @@ final class MessageDelivery {
    * stranded itself also waits for a tail that has not begun, since it arrives ahead of many.
    */
   private boolean awaitsTail(WorkflowTransaction update) {
-    return update.awaitsWinningTail(update.findArrivingVersion())
-        || update.awaitsWinningTail(request.getStrandedVersion());
+    return update.awaitsOwnTail() || update.awaitsWinningTail(request.getStrandedVersion());
   }
 
   /**

@@ -130,7 +130,7 @@ final class OutboxSender {
     }
     requireVersion(decision, failoverVersion);
     arrivingVersion = update.findArrivingVersion();
-    if (update.awaitsWinningTail(arrivingVersion)) {
+    if (update.awaitsOwnTail()) {
       isComplete = false;
       return new ClaimedOutbox(List.of(), TransitionIds.NONE);
     }

@@ -61,6 +61,7 @@ final class TaskStarter {
   private final MultiSiteDispatcher multiSiteDispatcher;
   private final LagLimiter lagLimiter;
   private final DispatchBarrier barrier;
+  private final TailBarrier tailBarrier;
   private final ClaimSettlement claims;
   private final AncestorGate ancestorGate;
   private final TaskHistoryReads historyReads;
@@ -85,6 +86,7 @@ final class TaskStarter {
     this.cachePolicy = cachePolicy;
     this.lagLimiter = lagLimiter;
     this.barrier = barrier;
+    this.tailBarrier = new TailBarrier(partition, barrier.backlog());
     this.claims = new ClaimSettlement(partition, matcher.getOpenClaims());
     this.ancestorGate = ancestorGate;
     this.multiSiteDispatcher = multiSiteDispatcher;
@@ -226,6 +228,10 @@ final class TaskStarter {
                 candidate.type() == queue.getType()
                     && candidate.scheduledEventId() == hint.getScheduledEventId()
                     && candidate.taskQueue().equals(hint.getNormalQueue()));
+    if (task != null && update.awaitsOwnTail()) {
+      tailBarrier.deferTask(update.getKey(), QueueKey.fromProto(queue), hint);
+      return completedFuture(StartedTasks.NONE);
+    }
     TransitionId awaitedId = task == null ? null : DispatchBarrier.findAwaitedId(update, task);
     if (task != null && awaitedId != null) {
       barrier.deferTask(update, task, awaitedId);
@@ -354,6 +360,9 @@ final class TaskStarter {
 
   /** Returns the tasks that can start for an idle poll. The others start from the backlog. */
   private static List<DispatchableTask> listTasks(WorkflowTransaction update) {
+    if (update.awaitsOwnTail()) {
+      return new ArrayList<>();
+    }
     Decision decision = update.getDecision();
     List<PendingActivity> activities = decision.getRun().getActivitiesList();
     if (activities.size() > MAX_DIRECT_START_COUNT) {

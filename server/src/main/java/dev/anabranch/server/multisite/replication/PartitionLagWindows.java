@@ -24,6 +24,9 @@ final class PartitionLagWindows implements LagWindows {
   /** A source that has sent nothing of its stranded tail for this long is taken to be down. */
   private static final Duration TAIL_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
+  /** The same for a workflow that has not taken an input or an outcome from the tail's branch. */
+  private static final Duration SHORT_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration INDEX_REMOVAL_INTERVAL = Duration.ofSeconds(30);
 
   private final ReplicationSession session;
@@ -95,16 +98,22 @@ final class PartitionLagWindows implements LagWindows {
   public boolean awaitsTransition(WorkflowKey key, long version, long storedSequence) {
     OriginLog log = logs.findLog(key.namespaceId(), version);
     return log != null
+        && hasRecentEntry(log)
         && isArriving(log)
         && getTail(log).ends().mayEndAfter(key.workflowId(), storedSequence);
   }
 
   @Override
   public boolean awaitsOutcome(
-      WorkflowKey key, List<HistorySegment> segments, PendingActivity activity) {
+      WorkflowKey key,
+      List<HistorySegment> segments,
+      PendingActivity activity,
+      long followedVersion) {
     for (HistorySegment segment : segments) {
       OriginLog log = findArrivingLog(key.namespaceId(), segment);
-      if (log != null && canOutcomeArrive(log, key, segment, activity)) {
+      if (log != null
+          && (log.getVersion() < followedVersion || hasRecentEntry(log))
+          && canOutcomeArrive(log, key, segment, activity)) {
         return true;
       }
     }
@@ -142,6 +151,10 @@ final class PartitionLagWindows implements LagWindows {
                 > getWindowStart(namespaceId, version, version + 1).getSequence()
         ? log
         : null;
+  }
+
+  private boolean hasRecentEntry(OriginLog log) {
+    return log.getIdleTime(startNanos).compareTo(SHORT_IDLE_TIMEOUT) < 0;
   }
 
   private boolean isArriving(OriginLog log) {

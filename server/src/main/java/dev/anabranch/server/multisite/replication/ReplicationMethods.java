@@ -79,18 +79,21 @@ final class ReplicationMethods {
       new PeerMethod<>(
           "replication.branch", TrafficClass.BULK, BranchRequest.parser(), BranchPage.parser());
 
-  /** Releases before 0.5.0 answer this method and the next with {@code UNIMPLEMENTED}. */
+  /**
+   * Releases before 0.5.0 answer this method and the next with {@code UNIMPLEMENTED}. Live steps
+   * wait for both, so they do not share the connections of the tail.
+   */
   static final PeerMethod<OutcomeIndexRequest, OutcomeIndexPage> FETCH_OUTCOME_INDEX =
       new PeerMethod<>(
           "replication.outcome-index",
-          TrafficClass.REPLICATION,
+          TrafficClass.DATA,
           OutcomeIndexRequest.parser(),
           OutcomeIndexPage.parser());
 
   static final PeerMethod<WorkflowTailRequest, WorkflowTailPage> FETCH_WORKFLOW_TAIL =
       new PeerMethod<>(
           "replication.workflow-tail",
-          TrafficClass.REPLICATION,
+          TrafficClass.DATA,
           WorkflowTailRequest.parser(),
           WorkflowTailPage.parser());
 
