@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +80,27 @@ class ArchiveLossTest extends ArchiveFixture {
     awaitExpiry();
 
     assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+  }
+
+  @Test
+  void archiveWithoutAnIdMovesOnlyWithItsLastBatch() {
+    Map<String, ByteString> objects = objectStore.getObjects();
+    objects.put(
+        "%s/%s/anabranch-archive".formatted(URL, namespaceId), ByteString.copyFromUtf8("1\n"));
+    String runId = archiveRun(Duration.ZERO);
+    awaitExpiry();
+    String newUrl = URL + "-copy";
+    Map.copyOf(objects).entrySet().stream()
+        .filter(object -> object.getKey().endsWith("anabranch-archive"))
+        .forEach(object -> objects.put(object.getKey().replace(URL, newUrl), object.getValue()));
+
+    assertThat(catchApiException(() -> setArchive(newUrl)))
+        .returns(Code.FAILED_PRECONDITION, ApiException::getCode)
+        .hasMessageContaining("lacks batch 0 of partition 0");
+
+    objects.put(getBatchUrl(0).replace(URL, newUrl), objects.remove(getBatchUrl(0)));
+    setArchive(newUrl);
+    assertThat(describeRun(east, runId).hasCloseTime()).isTrue();
   }
 
   @Test

@@ -12,6 +12,8 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
+import dev.anabranch.server.archive.ArchiveExtents;
+import dev.anabranch.server.archive.ArchiveMoves;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.multisite.failover.FailoverClient;
@@ -51,6 +53,10 @@ public final class AdminModule {
             failover.getDirectory(),
             failover.getDirectoryClient(),
             archives,
+            new ArchiveMoves(
+                archives,
+                new ArchiveExtents(membership.getRouter(), failover.getDirectory()),
+                topology.getPartitionCount()),
             runtime.getRandom(),
             topology.getLocalNode().site());
     taskQueueCalls = new TaskQueueCalls(operations, matcher, runtime.getClock());

@@ -13,6 +13,7 @@ import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.protocol.namespace.UpdateNamespaceCommand;
 import dev.anabranch.server.api.frontend.CallContext;
+import dev.anabranch.server.archive.ArchiveMoves;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
@@ -34,6 +35,7 @@ final class NamespaceOperations {
   private final DirectoryCache directory;
   private final DirectoryClient client;
   private final Archives archives;
+  private final ArchiveMoves archiveMoves;
   private final RandomGenerator random;
   private final String localSite;
 
@@ -41,9 +43,11 @@ final class NamespaceOperations {
       DirectoryCache directory,
       DirectoryClient client,
       Archives archives,
+      ArchiveMoves archiveMoves,
       RandomGenerator random,
       String localSite) {
     this.archives = archives;
+    this.archiveMoves = archiveMoves;
     this.directory = directory;
     this.client = client;
     this.random = random;
@@ -160,8 +164,14 @@ final class NamespaceOperations {
         directory.getFormatVersion() < FormatVersions.VERSION_5
             ? ""
             : NamespaceEditor.createNamespaceId(random);
+    ObjectStoreUrl url = ObjectStoreUrl.parseUrl(settings.getArchiveUrl());
     return archives
-        .openArchive(namespace, ObjectStoreUrl.parseUrl(settings.getArchiveUrl()), newId)
+        .openArchive(namespace, url, newId)
+        .thenCompose(
+            archiveId ->
+                archiveMoves
+                    .requireCompleteCopy(namespace, url.toString(), archiveId)
+                    .thenApply(_ -> archiveId))
         .thenApply(archiveId -> newId.isEmpty() ? "" : archiveId);
   }
 
