@@ -42,7 +42,7 @@ final class BacklogCounter {
   private static final Logger LOG = LoggerFactory.getLogger(BacklogCounter.class);
 
   /** A label's objects here and in the statistics, and the namespace ID. */
-  private static final int LABEL_OVERHEAD_BYTES = 500;
+  private static final long LABEL_OVERHEAD_BYTES = 500;
 
   /** A namespace that is created again shares its meters with the deleted one. */
   private record QueueLabel(QueueKey queue, QueueStatistics.RowGroup group, QueueMeters meters) {
