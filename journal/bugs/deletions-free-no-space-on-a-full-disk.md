@@ -10,3 +10,8 @@
 - **Tests.** In `RocksStoreTest`, `compactionHeadroomGrowsWithTheStoreUpToTheLargestCompaction` and `diskIsFullIfTheHeadroomTakesItsFreeSpace`. The whole case needs a small file system, and so root.
 - **Cost.** A site refuses new work up to 2.75 GiB earlier, and the store gets half of a small disk. Replication from other sites can still use up the reserve.
 - **Why the simulator and `check` missed it.** The simulator has no RocksDB, and the full disk of `check` fails writes without any free space to measure.
+
+## The refusal preceded the alert
+
+A second tester showed that the larger reserve exceeds the alert's 15% on a disk below about 20 GiB, so starts were refused without an alert or a log line. A node now exports `anabranch_disk_reserve_bytes`, and logs when
+its disk becomes full. `AnabranchDiskAlmostFull` also fires a tenth of the disk above the reserve, which `alerts-test.yaml` checks.

@@ -12,3 +12,6 @@
 
 A tester (a model) set `--archive` while the namespace's only site was isolated. The command exited with 0, and retention deleted 10 of 10 runs without a copy. `SettingsEnforcer` applied the barrier only for
 the retention, and now does for the URL too. `ArchiveCasesTest.urlIsNotAcknowledgedUntilTheOnlySiteOfTheNamespaceHasIt` failed before. The simulator sets its archive before any fault.
+
+Another tester showed that a pending `--sites` change hid the case for both settings. The record then said that the namespace needs a lease, so the end of the lease counted as enforcement, but the isolated site had
+the earlier record. The barrier is now required until the join has ended. The same test covers it, and that case failed before.

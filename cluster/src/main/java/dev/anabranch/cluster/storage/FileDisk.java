@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** A {@link Disk} on a directory of the local file system. */
 public final class FileDisk implements Disk {
@@ -27,6 +29,7 @@ public final class FileDisk implements Disk {
   private final Path rootDirectory;
   private final LongSupplier headroomBytes;
   private final boolean isReadOnly;
+  private final AtomicBoolean wasFull = new AtomicBoolean();
 
   public FileDisk(Path rootDirectory) {
     this(rootDirectory, () -> 0);
@@ -105,9 +108,26 @@ public final class FileDisk implements Disk {
 
   @Override
   public boolean isFull() {
+    long freeBytes = getFreeBytes();
+    long reserveBytes = getReserveBytes();
+    boolean isFull = freeBytes < reserveBytes;
+    if (wasFull.getAndSet(isFull) != isFull) {
+      LOGGER
+          .atLevel(isFull ? Level.WARN : Level.INFO)
+          .log(
+              "The disk of {} is {}: {} bytes are free, and the reserve is {} bytes",
+              rootDirectory,
+              isFull ? "full, so the site can refuse new work" : "no longer full",
+              freeBytes,
+              reserveBytes);
+    }
+    return isFull;
+  }
+
+  /** Returns the free space below which the disk counts as full. */
+  public long getReserveBytes() {
     long totalBytes = rootDirectory.toFile().getTotalSpace();
-    return getFreeBytes() - headroomBytes.getAsLong()
-        < Math.min(MAX_RESERVE_BYTES, totalBytes / RESERVE_DIVISOR);
+    return Math.min(MAX_RESERVE_BYTES, totalBytes / RESERVE_DIVISOR) + headroomBytes.getAsLong();
   }
 
   @Override

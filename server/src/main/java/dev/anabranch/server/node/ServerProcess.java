@@ -32,6 +32,7 @@ import dev.anabranch.server.partition.context.DiskCacheDirectory;
 import dev.anabranch.server.partition.context.PartitionMetrics;
 import dev.anabranch.server.partition.context.PartitionOptions;
 import dev.anabranch.server.partition.store.HistoryExtents;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -113,7 +114,7 @@ public final class ServerProcess implements Closeable {
             config,
             new NodeEnvironment(
                 runtime,
-                new FileDisk(config.dataDirectory(), rocksStore::getCompactionHeadroomBytes),
+                openDisk(config, rocksStore, registry),
                 store,
                 network,
                 new SystemObjectStores(config.s3()),
@@ -229,6 +230,14 @@ public final class ServerProcess implements Closeable {
   static BufferedStore openStore(NodeConfig config, MeterRegistry registry, Closer resources)
       throws IOException {
     return addStoreLayers(openRocksStore(config, resources), registry, resources);
+  }
+
+  private static FileDisk openDisk(NodeConfig config, RocksStore store, MeterRegistry registry) {
+    var disk = new FileDisk(config.dataDirectory(), store::getCompactionHeadroomBytes);
+    Gauge.builder("anabranch.disk.reserve", disk::getReserveBytes)
+        .baseUnit("bytes")
+        .register(registry);
+    return disk;
   }
 
   private static RocksStore openRocksStore(NodeConfig config, Closer resources) throws IOException {

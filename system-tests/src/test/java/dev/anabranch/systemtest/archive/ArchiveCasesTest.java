@@ -16,6 +16,8 @@ import dev.anabranch.simulator.worker.Step;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which runs reach the archive, and when retention deletes them. */
 class ArchiveCasesTest extends ArchiveFixture {
@@ -24,8 +26,9 @@ class ArchiveCasesTest extends ArchiveFixture {
     super(OPTIONS);
   }
 
-  @Test
-  void urlIsNotAcknowledgedUntilTheOnlySiteOfTheNamespaceHasIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void urlIsNotAcknowledgedUntilTheOnlySiteOfTheNamespaceHasIt(boolean isSiteJoining) {
     var creation = CreateNamespaceRequest.newBuilder().setNamespace("local").setActiveSite("west");
     east.getClient()
         .call(AdminServiceGrpc.getCreateNamespaceMethod(), creation.addSites("west").build());
@@ -37,8 +40,12 @@ class ArchiveCasesTest extends ArchiveFixture {
             .build();
     NetworkFault isolation = west.isolate();
     scenario.runFor(Duration.ofSeconds(15));
-
     var method = AdminServiceGrpc.getUpdateNamespaceMethod();
+    if (isSiteJoining) {
+      var join = UpdateNamespaceRequest.newBuilder().setNamespace("local");
+      east.getClient().call(method, join.addSites("east").addSites("west").build());
+    }
+
     assertThat(catchApiException(() -> east.getClient().callOnce(method, update)))
         .hasMessageContaining("site west can still delete");
 

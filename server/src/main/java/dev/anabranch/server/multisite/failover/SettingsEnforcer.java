@@ -9,6 +9,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.namespace.UpdateNamespaceCommand;
 import dev.anabranch.server.namespace.DirectorySnapshot;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -34,12 +35,15 @@ record SettingsEnforcer(
     }
     CompletableFuture<?> barrier =
         probe.applyBarrier(namespace.getActiveSite(), namespace, LeaseProtocol.GRANT_DURATION);
-    return namespace.getReplicated()
-        ? pollProgress(namespace, barrier)
-        : requireBarrier(namespace, barrier);
+    return NamespaceSites.isOnlySite(namespace, namespace.getActiveSite())
+        ? requireBarrier(namespace, barrier)
+        : pollProgress(namespace, barrier);
   }
 
-  /** A namespace of one site writes without a lease, so only the barrier shows the enforcement. */
+  /**
+   * A namespace of one site writes without a lease, also if it has yet to learn that another is
+   * joining. So only the barrier shows the enforcement.
+   */
   private CompletableFuture<Void> requireBarrier(
       NamespaceRecord namespace, CompletableFuture<?> barrier) {
     return barrier.handleAsync(
