@@ -3,16 +3,24 @@
 - **Found by** independent testers (models), as the rest of [s-1](s-1-update-overtakes-salvaged-results.md).
 - **Symptom.** The old site runs a step that requests an approval, and accepts the signal `approved`. The winner gets the signal first, and then the salvaged result.
   Code that clears its flag before the request loses the signal, and nobody sends it again, because the step does not run again.
+  With the Python SDK on real processes, none of 20 such orders shipped before the fix, and all do now.
 - **Cause.** An outcome waited for earlier signals, but no signal waited for earlier steps.
 - **Fix.** `SignalHolds` keeps a signal pending while the winner has a workflow task and lacks a lost step that was scheduled before the signal. Each task that schedules such a step continues the wait.
-  The last outcome is salvaged in the decision that re-injects the signal, so that no task sees one without the other. A pending timer that was due when the signal was accepted fires first.
+  Outcomes that the losing branch got after it had scheduled the last such step are salvaged in the decision that re-injects the signal, so that no task sees them without it. A pending timer that was due when the signal was accepted fires first.
 - **What the earlier attempts lacked.** [The first](s-1-update-overtakes-salvaged-results.md) had no end without a worker. In [the second](update-overtakes-a-timer.md), every signal cost a task and could miss a deadline.
   Here the state belongs to the workflow, so all signals behind the same steps share one wait, and the wait ends a second before any timer.
 - **A wrong first version.** Any use of a lost result continued the wait. A winner that had left the path, and salvaged thousands of steps by input, then held each signal for a step that it had skipped.
   `SalvageByInputTest.resultIsUsedOnceAfterThousandsOfLaterResults` failed. A task that schedules only other steps now ends the waits of its workflow.
+- **Two faults of the first fix,** found by an independent tester (a model) on real processes.
+
+  | Symptom | Cause | Now |
+  | --- | --- | --- |
+  | In a loop of step and approval, the second signal was not held | Progress was a count of steps, which was equal for both signals | It includes the last step's key, and the salvages of the same decision |
+  | A regression: of two parallel results that had shared a task with `cancel`, the first got a task of its own, and the winner charged | Only the last outcome was deferred | `PrecedingSteps` compares event IDs to find what the last preceding step's task had seen. A buffered outcome has no ID, and is salvaged only if the run is otherwise idle |
+
 - **Tests.** `SignalOrderTest`, `PendingSignalTest.signalFollowsAnEarlierResultOfAStepThatTheWinnerHasNotScheduled` and `ReinjectionTest.firesOnlyTheTimersThatWereDueBeforeTheSignal`.
-- **Cost.** A held signal waits for one workflow task per lost step, and takes a reconciliation pass for each. The last outcome takes one more transition. Without a worker, the signal is 10 s later.
-  A winner that has run the steps itself, and has a task when the tail arrives, delays the signal by that task. Nothing is stored. The cost in a large rollback was not measured.
+- **Cost.** A held signal waits for one workflow task per lost step, and takes a reconciliation pass for each. Each deferred outcome takes one more transition. Without a worker, the signal is 10 s later.
+  A winner that has passed all lost steps, and has a task when the tail arrives, delays the signal by that task. Nothing is stored. The cost in a large rollback was not measured.
 - **Why the checks missed it.** No promise orders signals and steps, and scripted workflows accept a signal at any time.
 
 ## What has no fix

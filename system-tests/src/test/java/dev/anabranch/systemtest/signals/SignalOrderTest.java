@@ -5,22 +5,30 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_TIMER_FIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.client.TextPayloads;
+import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.StrandedTailFixture;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A re-injected signal follows the steps and timers that preceded it on the losing branch. */
 class SignalOrderTest extends StrandedTailFixture {
+  private static final Duration PASS_DURATION = Duration.ofMillis(200);
   private static final String SCHEDULED = EVENT_TYPE_ACTIVITY_TASK_SCHEDULED.name();
   private static final String COMPLETED = RESULT.name();
   private static final String FIRED = EVENT_TYPE_TIMER_FIRED.name();
@@ -64,6 +72,113 @@ class SignalOrderTest extends StrandedTailFixture {
     runTask(central, createStep(1));
 
     assertThat(listEvents()).containsExactly("fork", "invoice", SCHEDULED, "approved", COMPLETED);
+    finishScenario();
+  }
+
+  @Test
+  void eachSignalOfALoopFollowsItsStep() {
+    sendSignal(east, "invoice");
+    for (int number = 1; number <= 3; number++) {
+      runTask(east, createStep(number));
+      completeCharge(east, startCharge(east));
+      sendSignal(east, "approve-" + number);
+    }
+    forkAndHeal();
+
+    for (int number = 1; number <= 3; number++) {
+      runTask(central, createStep(number));
+      scenario.runFor(PASS_DURATION);
+    }
+
+    assertThat(listEvents())
+        .containsExactly(
+            "fork",
+            "invoice",
+            SCHEDULED,
+            COMPLETED,
+            "approve-1",
+            SCHEDULED,
+            COMPLETED,
+            "approve-2",
+            SCHEDULED,
+            COMPLETED,
+            "approve-3");
+    finishScenario();
+  }
+
+  @Test
+  void allResultsOfTheTaskOfASignalWaitForIt() {
+    sendSignal(east, "invoice");
+    runTask(east, createStep(1), createStep(2));
+    completeCharge(east, startCharge(east));
+    completeCharge(east, startCharge(east));
+    sendSignal(east, "cancel");
+    forkAndHeal();
+    var firstTask = pollWorkflowTask(central);
+    var nextTask = startWorkflowPoll();
+
+    completeTask(central, firstTask, createStep(1), createStep(2));
+
+    assertThat(listNewEvents(nextTask)).containsExactly(RESULT, RESULT, SIGNAL);
+    finishScenario();
+  }
+
+  /** A result that arrives during a workflow task has no event ID. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheResultsThatAPrecedingStepNeedsAreSalvagedBeforeTheSignal(boolean isBuffered) {
+    sendSignal(east, "invoice");
+    runTask(east, createStep(1), createStep(2));
+    var firstAttempt = startCharge(east);
+    var secondAttempt = startCharge(east);
+    if (isBuffered) {
+      sendSignal(east, "note");
+      var task = pollWorkflowTask(east);
+      completeCharge(east, firstAttempt);
+      completeTask(east, task);
+    } else {
+      completeCharge(east, firstAttempt);
+    }
+    runTask(east, createStep(3));
+    completeCharge(east, secondAttempt);
+    sendSignal(east, "cancel");
+    completeCharge(east, startCharge(east));
+    forkAndHeal();
+
+    runTask(central, createStep(1), createStep(2));
+    scenario.runFor(PASS_DURATION);
+    if (isBuffered) {
+      runTask(central);
+      scenario.runFor(PASS_DURATION);
+    }
+    assertThat(getStepResults(central)).hasSize(1);
+    var task = pollWorkflowTask(central);
+    var nextTask = startWorkflowPoll();
+    completeTask(central, task, createStep(3));
+
+    assertThat(listNewEvents(nextTask)).startsWith(RESULT, SIGNAL);
+    finishScenario();
+  }
+
+  @Test
+  void signalDoesNotWaitForAStepThatTheWinnerHasRunItself() {
+    sendSignal(east, "invoice");
+    for (int number = 1; number <= 2; number++) {
+      runTask(east, createStep(number));
+      completeCharge(east, startCharge(east));
+    }
+    sendSignal(east, "cancel");
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    runTask(central, createStep(1));
+    completeCharge(central, startCharge(central));
+    runTask(central, createStep(2));
+    startCharge(central);
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(3));
+
+    assertThat(listEvents()).endsWith(COMPLETED, "invoice", "cancel");
     finishScenario();
   }
 
@@ -144,8 +259,36 @@ class SignalOrderTest extends StrandedTailFixture {
     assertThat(listEvents()).startsWith("fork", "invoice", FIRED);
   }
 
-  private static void runTask(SimulatedSite site, Command command) {
-    completeTask(site, pollWorkflowTask(site), command);
+  private static void runTask(SimulatedSite site, Command... commands) {
+    completeTask(site, pollWorkflowTask(site), commands);
+  }
+
+  /** An idle poll starts the next task in the transition that schedules it. */
+  private CompletableFuture<PollWorkflowTaskQueueResponse> startWorkflowPoll() {
+    var request =
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(RequestFactory.TASK_QUEUE);
+    var task =
+        central
+            .getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+                request.build(),
+                Duration.ofSeconds(70));
+    scenario.runFor(PASS_DURATION);
+    return task;
+  }
+
+  /** Returns the signals and results that no earlier task has seen. */
+  private List<EventType> listNewEvents(CompletableFuture<PollWorkflowTaskQueueResponse> poll) {
+    PollWorkflowTaskQueueResponse task = scenario.getScheduler().awaitResult(poll);
+    return task.getHistory().getEventsList().stream()
+        .filter(event -> event.getEventId() > task.getPreviousStartedEventId())
+        .map(HistoryEvent::getEventType)
+        .filter(List.of(SIGNAL, RESULT)::contains)
+        .toList();
   }
 
   private static Command createStep(int number) {

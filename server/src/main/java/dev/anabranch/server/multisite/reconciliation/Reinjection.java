@@ -185,6 +185,9 @@ final class Reinjection {
     if (hasSkippedRow || absentInputs.isEmpty()) {
       return finishPage(entry, lookup, page);
     }
+    if (!precedesClose) {
+      holds.prepareDecision(entry, absentInputs.getFirst());
+    }
     CompletableFuture<ReinjectionDecision.Outcome> decision =
         store
             .getPipeline()
@@ -198,7 +201,7 @@ final class Reinjection {
                         absentInputs,
                         history,
                         precedesClose,
-                        signal -> holds.tryHoldSignal(entry, update.getDecision(), signal)));
+                        signal -> holds.tryHoldSignal(entry, update, signal)));
     // A switch that loses only these copies also writes their rows again.
     knownTipId = entry.getTree().getWinningTipId();
     List<WorkflowInput> remainingInputs = deletePresentRows(entry, lookup, absentInputs);
@@ -206,7 +209,7 @@ final class Reinjection {
     if (remainingInputs.isEmpty()) {
       return decision.thenCombine(finishPage(entry, lookup, page), (_, step) -> step);
     }
-    holds.deferLastOutcome(entry);
+    holds.deferOutcomes(entry);
     return decision.thenApply(
         outcome ->
             switch (outcome) {

@@ -78,12 +78,13 @@ final class ReinjectionDecision {
         }
         closedRun = history.toResetBase();
       }
+      boolean isOrdered = !precedesClose && ReinjectionHandler.isClientSignal(input);
+      if (isOrdered && holdCheck.test(input)) {
+        return Outcome.HELD;
+      }
       update.salvageStepsBefore(input.getReceipt().getOriginId());
-      if (!precedesClose && ReinjectionHandler.isClientSignal(input)) {
+      if (isOrdered) {
         ReinjectionHandler.prepareSignal(decision, input);
-        if (holdCheck.test(input)) {
-          return Outcome.HELD;
-        }
       }
       if (precedesClose && overflowsBuffer(decision.getRun(), input)) {
         return Outcome.BUFFER_FULL;

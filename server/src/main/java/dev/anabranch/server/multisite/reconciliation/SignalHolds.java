@@ -1,8 +1,8 @@
 package dev.anabranch.server.multisite.reconciliation;
 
 import dev.anabranch.cluster.runtime.ScheduledTask;
-import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.PrecedingSteps;
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.run.RunTimeouts;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Transitions;
@@ -45,7 +45,8 @@ final class SignalHolds {
   private static final class Hold {
     int unusedStepCount = -1;
     long expiryNanos;
-    int unscheduledCount;
+    int precedingStepCount;
+    long lastStepKey;
     String runId = "";
 
     /** The wait ends when a task that started at or after this event has completed. */
@@ -54,7 +55,7 @@ final class SignalHolds {
     /** Whether the winner has scheduled only steps that no losing branch has at that position. */
     boolean hasDiverged;
 
-    @Nullable TransitionId lastOutcomeId;
+    TransitionId salvageBoundId = PrecedingSteps.MIN_ID;
 
     /** Present while a signal waits. */
     @Nullable ScheduledTask wakeup;
@@ -65,46 +66,78 @@ final class SignalHolds {
     this.passRequester = passRequester;
   }
 
-  /** Returns whether {@code signal} must stay pending. If so, another pass follows. */
-  boolean tryHoldSignal(WorkflowEntry entry, Decision decision, WorkflowInput signal) {
-    WorkflowKey key = entry.getKey();
-    cancelWakeup(holds.get(key));
-    if (!entry.hasSalvageableSteps() || !decision.hasOpenRun()) {
-      return false;
+  /**
+   * Call it before a pass decides on {@code firstInput}. The pipeline would otherwise salvage all
+   * outcomes before that input, although a held signal needs some to wait.
+   */
+  void prepareDecision(WorkflowEntry entry, WorkflowInput firstInput) {
+    cancelWakeup(holds.get(entry.getKey()));
+    if (entry.hasSalvageableActivity() && ReinjectionHandler.isClientSignal(firstInput)) {
+      store.getHeads().setMinPendingOriginId(entry, PrecedingSteps.MIN_ID);
     }
-    PrecedingSteps steps = PrecedingSteps.findSteps(decision, entry.getLostSteps(), signal);
-    if ((steps.unscheduledCount() == 0 && !steps.awaitsResult())
+  }
+
+  /**
+   * Salvages the outcomes that the steps before {@code signal} need. Returns whether the signal
+   * must stay pending. If so, another pass follows.
+   */
+  boolean tryHoldSignal(WorkflowEntry entry, WorkflowTransaction update, WorkflowInput signal) {
+    WorkflowKey key = entry.getKey();
+    Decision decision = update.getDecision();
+    if (!entry.hasSalvageableSteps()
+        || !decision.hasOpenRun()
         || (holds.size() >= MAX_WORKFLOW_COUNT && !holds.containsKey(key))) {
       return false;
     }
-    RunState run = decision.getRun();
+    PrecedingSteps steps =
+        PrecedingSteps.findSteps(decision, entry.getSalvageableSteps(), signal).orElse(null);
+    if (steps == null) {
+      return false;
+    }
     Hold hold = holds.computeIfAbsent(key, _ -> new Hold());
-    recordProgress(hold, entry, run, steps);
-    if (!steps.awaitsResult() && !run.hasWorkflowTask()) {
+    hold.salvageBoundId = salvageSeenOutcomes(update, steps, signal);
+    recordProgress(hold, entry, decision, steps);
+    boolean awaitsResult = update.awaitsOmittedResult();
+    if (!awaitsResult && !decision.getRun().hasWorkflowTask()) {
       hold.minStartedEventId = 0;
     }
     Duration timeout = getRemainingTime(hold, decision);
     if (hold.hasDiverged
         || !timeout.isPositive()
-        || (!steps.awaitsResult() && run.getPreviousStartedEventId() >= hold.minStartedEventId)) {
+        || (!awaitsResult
+            && decision.getRun().getPreviousStartedEventId() >= hold.minStartedEventId)) {
       return false;
     }
-    hold.lastOutcomeId = steps.lastOutcomeId();
     hold.wakeup = store.getSession().getLoop().schedule(timeout, () -> passRequester.accept(key));
     return true;
   }
 
   /**
-   * Leaves the last preceding outcome to the pass that re-injects the held signal, so that no task
-   * sees that outcome without the signal.
+   * A buffered outcome is salvaged only if the run cannot continue without it. Returns the last.
    */
-  void deferLastOutcome(WorkflowEntry entry) {
+  private static TransitionId salvageSeenOutcomes(
+      WorkflowTransaction update, PrecedingSteps steps, WorkflowInput signal) {
+    TransitionId boundId = steps.seenOutcomeId();
+    update.salvageStepsBefore(boundId);
+    ReinjectionHandler.prepareSignal(update.getDecision(), signal);
+    for (TransitionId outcomeId : steps.bufferedOutcomeIds()) {
+      if (update.getDecision().getRun().hasWorkflowTask() || update.awaitsOmittedResult()) {
+        break;
+      }
+      boundId = outcomeId;
+      update.salvageStepsBefore(boundId);
+    }
+    return boundId;
+  }
+
+  /**
+   * Call it after a pass has decided. It leaves the remaining outcomes to the pass that re-injects
+   * a held signal, so that no task sees them without that signal.
+   */
+  void deferOutcomes(WorkflowEntry entry) {
     Hold hold = holds.get(entry.getKey());
-    if (hold != null && hold.wakeup != null && hold.lastOutcomeId != null) {
-      TransitionId boundId =
-          TransitionIds.createId(
-              hold.lastOutcomeId.getFailoverVersion(), hold.lastOutcomeId.getOriginSequence() - 1);
-      store.getHeads().setMinPendingOriginId(entry, boundId);
+    if (hold != null && hold.wakeup != null) {
+      store.getHeads().setMinPendingOriginId(entry, hold.salvageBoundId);
     }
   }
 
@@ -140,19 +173,26 @@ final class SignalHolds {
     cancelWakeup(holds.remove(key));
   }
 
-  private void recordProgress(Hold hold, WorkflowEntry entry, RunState run, PrecedingSteps steps) {
-    int unusedStepCount = entry.getSalvageableSteps().size();
+  private void recordProgress(
+      Hold hold, WorkflowEntry entry, Decision decision, PrecedingSteps steps) {
+    RunState run = decision.getRun();
+    int salvagedCount =
+        Math.max(
+            0, decision.getParentState().getRun().getActivitiesCount() - run.getActivitiesCount());
+    int unusedStepCount = entry.getSalvageableSteps().size() - salvagedCount;
     boolean hasUsedStep = unusedStepCount != hold.unusedStepCount;
     if (hasUsedStep) {
       hold.expiryNanos = getNowNanos() + TASK_TIMEOUT.toNanos();
     }
     if (hasUsedStep
-        || steps.unscheduledCount() != hold.unscheduledCount
+        || steps.stepCount() != hold.precedingStepCount
+        || steps.lastStepKey() != hold.lastStepKey
         || !run.getRunId().equals(hold.runId)) {
       hold.minStartedEventId = run.getNextEventId();
     }
     hold.unusedStepCount = unusedStepCount;
-    hold.unscheduledCount = steps.unscheduledCount();
+    hold.precedingStepCount = steps.stepCount();
+    hold.lastStepKey = steps.lastStepKey();
     hold.runId = run.getRunId();
   }
 
