@@ -111,6 +111,10 @@ public final class WorkflowTree {
         .forEach(
             record ->
                 inputIds.remove(InputIds.forLostStart(record.getRunStarted().getRequestId())));
+    // Nor has the winning retry of a lost deletion.
+    getWinningTip().getDeletedRunIds().stream()
+        .map(InputIds::forDeletion)
+        .forEach(inputIds::remove);
     return inputIds;
   }
 
