@@ -9,3 +9,17 @@
 - **Cost.** The throughput is that of one link. While control operations wait in such a namespace, a standby that catches up gets their partitions first, and does not pace them.
 - **Wrong guess.** [The earlier excess](../replication-lag-limit.md#a-lag-of-twice-the-limit) was put down to bursts, and to a measure that is only an upper bound.
 - **Why the simulator and `check` missed it.** The simulator's test of the limit had no control operations, and CI does not run `thin-link`.
+
+## Three nodes per site
+
+A node with priority claims the link from the site's other nodes. With frequent control operations, a partition then got almost nothing on either link for up to 9 s, although it had stopped its tasks.
+A partition whose lag has reached half of the limit at every standby now has priority too (`SharedLinkLagLimitTest`: 6.2 s before, and 4.3 s after). Such a namespace then takes more of a full link from those without a limit.
+
+| `thin-link --rate 1500 --pollers 64`, on four cores of a busy machine | Longest lag, s |
+| --- | --- |
+| Before | 20 |
+| Priority at every standby | 13.0; 8.5; 9.4 |
+| Also at half of the limit | 6.1; 6.0; **7.5** |
+
+**Open.** The lag no longer grows, but it passes the limit of 5 s for seconds, and one of those three runs failed the scenario's bound of 7 s. The limit and the priority consider only a partition's best standby,
+and the scenario needs one standby that is within the bound in all partitions. The next step is to hold tasks by the site's lag at each standby, which partitions do not know.

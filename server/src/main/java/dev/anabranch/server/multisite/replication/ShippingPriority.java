@@ -2,6 +2,8 @@ package dev.anabranch.server.multisite.replication;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.Duration;
+import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Selects the streams of a partition for which a client waits: those of the current log to the
  * least lagging standbys that form a confirmation quorum, or to all standbys if the namespace
- * limits its lag. Confined to the partition's loop.
+ * limits its lag. A log at half of that limit has priority too. Confined to the partition's loop.
  */
 final class ShippingPriority {
   private final ReplicationSession session;
@@ -41,15 +43,18 @@ final class ShippingPriority {
   /** The selection is never stored, so that it moves to another standby when one fails. */
   boolean hasPriority(OriginLog log, String site) {
     String namespaceId = log.getNamespaceId();
-    NamespaceRecord namespace =
-        awaitedNamespaceIds.contains(namespaceId) ? session.findLiveNamespace(namespaceId) : null;
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     if (namespace == null || !log.equals(logs.findLatestLog(namespaceId))) {
       return false;
     }
+    boolean isAwaited = awaitedNamespaceIds.contains(namespaceId);
     if (namespace.getSettings().hasMaxReplicationLag()) {
       // A partition writes as fast as its best standby stores. With priority only there, partitions
       // would keep different standbys current, and each standby would lag without a bound.
-      return true;
+      return isAwaited || isNearLimit(log, namespace.getSettings().getMaxReplicationLag());
+    }
+    if (!isAwaited) {
+      return false;
     }
     List<String> precedingSites = new ArrayList<>(List.of(session.getLocalSite()));
     peers.listPeers(namespaceId).stream()
@@ -59,5 +64,12 @@ final class ShippingPriority {
         .takeWhile(other -> !other.equals(site))
         .forEach(precedingSites::add);
     return !SiteQuorums.isConfirmationQuorum(namespace, precedingSites::contains);
+  }
+
+  /** The priority of other partitions would otherwise keep this one from every link. */
+  private boolean isNearLimit(OriginLog log, Duration maxLag) {
+    long thresholdMillis = Durations.toMillis(maxLag) / 2;
+    return peers.listPeers(log.getNamespaceId()).stream()
+        .allMatch(peer -> peer.getShipper(log).getLagTracker().getLagMillis() >= thresholdMillis);
   }
 }
