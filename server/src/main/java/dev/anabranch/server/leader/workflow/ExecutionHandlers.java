@@ -93,8 +93,11 @@ final class ExecutionHandlers {
       return completedFuture(response.build());
     }
     TaskStarter starter = call.getTaskStarter();
+    // A retry can have records too, by salvage, and its worker can have cached a losing branch.
+    boolean isNewRun =
+        !decision.getRun().getRunId().equals(decision.getParentState().getRun().getRunId());
     var firstTask =
-        decision.hasRecords() && VersionRouter.permitsEagerStart(decision, eagerVersionId)
+        isNewRun && VersionRouter.permitsEagerStart(decision, eagerVersionId)
             ? starter.startWorkflowTask(
                 update, request.getIdentity(), request.getRequestId(), /* isSticky= */ false)
             : starter.findWorkflowTask(update, request.getRequestId());
