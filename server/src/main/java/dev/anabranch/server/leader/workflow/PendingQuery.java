@@ -17,6 +17,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.leader.matching.Matcher;
 import dev.anabranch.server.leader.matching.QueueKey;
@@ -257,10 +258,7 @@ final class PendingQuery {
     intervalCount = 0;
     RunState taskRun = run;
     // A sticky worker that lacks the run fetches its history, possibly at a site that lags.
-    boolean hasHistory =
-        !isSticky
-            || QueryTasks.ignoresRefusals(poller)
-            || !confirmations.isStoredAtAllSites(key.namespaceId(), lastId);
+    boolean hasHistory = !isSticky || QueryTasks.ignoresRefusals(poller) || canSiteLack(lastId);
     QueryToken token = QueryTokens.createToken(key, id, taskRun, hasHistory);
     return update
         .getCommit()
@@ -269,6 +267,13 @@ final class PendingQuery {
                 QueryTasks.buildTask(
                     partition.getHistoryReader(), snapshot, taskRun, token, request.getQuery()))
         .thenApply(task -> StartedTasks.forWorkflow(poller.getClaimId(), task));
+  }
+
+  /** The log's position can trail the commit of {@code id}, also in a namespace of one site. */
+  private boolean canSiteLack(TransitionId id) {
+    NamespaceRecord namespace = directory.findById(key.namespaceId());
+    return (namespace == null || namespace.getReplicated())
+        && !partition.getConfirmations().isStoredAtAllSites(key.namespaceId(), id);
   }
 
   /** Waits for the snapshot's tip, whose confirmation covers the run's last event. */
