@@ -171,7 +171,8 @@ public final class ReinjectionHandler {
           ? INPUT_DISPOSITION_DELIVERED
           : recordUndelivered(decision, input, INPUT_DISPOSITION_LATE);
     }
-    return RolledBackMessages.reinjectMessage(decision, input, copyReceipt(input))
+    return RolledBackMessages.reinjectMessage(
+            decision, input, copyReceipt(input), originVersion < lossVersion)
         ? INPUT_DISPOSITION_DELIVERED
         : recordUndelivered(decision, input, INPUT_DISPOSITION_REFUSED);
   }

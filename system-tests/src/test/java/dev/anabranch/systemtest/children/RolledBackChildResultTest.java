@@ -1,0 +1,132 @@
+package dev.anabranch.systemtest.children;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.server.partition.store.WorkflowKey;
+import dev.anabranch.simulator.environment.NetworkFault;
+import dev.anabranch.simulator.environment.Route;
+import dev.anabranch.simulator.worker.Step;
+import dev.anabranch.systemtest.fixture.DeclaredLoss;
+import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A declaration at west rolls back the parent's receipt of a child's result. */
+class RolledBackChildResultTest extends ThreeSiteFixture {
+  private static final int PARENT_PARTITION = 0;
+  private static final int CHILD_PARTITION = 1;
+
+  private final String parentId;
+  private final String childId;
+
+  RolledBackChildResultTest() {
+    super(OPTIONS.withNodesPerSite(3).withPartitionCount(2));
+    String namespaceId = west.getClient().describeNamespace().getNamespace().getId();
+    parentId =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "parent-" + number)
+            .filter(id -> new WorkflowKey(namespaceId, id).getPartitionIndex(2) == PARENT_PARTITION)
+            .filter(
+                id ->
+                    new WorkflowKey(namespaceId, id + "/0").getPartitionIndex(2) == CHILD_PARTITION)
+            .findFirst()
+            .orElseThrow();
+    childId = parentId + "/0";
+  }
+
+  @Test
+  void parentGetsTheResultOfTheChildsWinningBranch() {
+    completeChildWithoutWest();
+    forkParent();
+    west.getClient().signalWorkflow(childId, "rival");
+
+    DeclaredLoss.returnLostSites(scenario);
+
+    assertThat(west.getClient().describeRun(childId, "").getWorkflowExecutionInfo().hasCloseTime())
+        .isFalse();
+    assertThat(listCompletionEvents()).isEmpty();
+    west.getClient().terminateWorkflow(childId);
+    west.getClient().awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED, 1);
+    finishScenario();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 400})
+  void parentGetsTheResultOfAChildWhoseTailIsDelayed(int delaySeconds) {
+    completeChildWithoutWest();
+    forkParent();
+
+    scenario.healFaults();
+    NodeId childLeader = getWestLeader(CHILD_PARTITION);
+    assertThat(getWestLeader(PARENT_PARTITION)).isNotEqualTo(childLeader);
+    NetworkFault cut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchNode(childLeader)));
+    scenario.runFor(Duration.ofSeconds(delaySeconds));
+    cut.heal();
+    DeclaredLoss.returnLostSites(scenario);
+    west.startWorker();
+
+    west.getClient().awaitResult(parentId);
+    assertThat(listCompletionEvents()).hasSize(1);
+    finishScenario();
+  }
+
+  @Test
+  void parentGetsTheRolledBackResultOfADeletedChild() {
+    completeChildWithoutWest();
+    deleteRun(east, childId, "");
+    scenario.runFor(Duration.ofSeconds(5));
+    forkParent();
+
+    DeclaredLoss.returnLostSites(scenario);
+
+    assertThat(listCompletionEvents()).hasSize(1);
+    finishScenario();
+  }
+
+  private void completeChildWithoutWest() {
+    east.startWorker();
+    east.getClient().startWorkflow(parentId, new Step.RunChild(List.of(AWAIT_RELEASE)));
+    east.getClient().awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
+    scenario.runFor(Duration.ofSeconds(15));
+    DeclaredLoss.holdReplicationTo(scenario, west.getName());
+    east.getClient().signalWorkflow(childId, "release");
+    east.getClient().awaitResult(parentId);
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  /** Lets the check of pending children finish, which finds the child open. */
+  private void forkParent() {
+    DeclaredLoss.declareOtherSitesLost(scenario, west.getName());
+    west.getClient().signalWorkflow(parentId, "rival");
+    scenario.runFor(Duration.ofSeconds(15));
+  }
+
+  private List<HistoryEvent> listCompletionEvents() {
+    return west.getClient().getHistory(parentId, "").stream()
+        .filter(event -> event.getEventType() == EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)
+        .toList();
+  }
+
+  private NodeId getWestLeader(int partitionIndex) {
+    return requireNonNull(west.getNodes().getFirst().findNode())
+        .getReplicaHost()
+        .getStatuses()
+        .stream()
+        .filter(status -> status.group().equals(GroupId.forPartition(partitionIndex)))
+        .map(status -> requireNonNull(status.leader()))
+        .findFirst()
+        .orElseThrow();
+  }
+}
