@@ -187,6 +187,6 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          runbook: docs/node-failures.md#disk-faults
+          runbook: docs/node-failures.md#recover-from-a-full-disk
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
-          description: "A site with full disks refuses new work, and a node without space halts. Add nodes or shorten retention."
+          description: "A site with full disks refuses new work, and a node without space halts. Add space or delete closed runs."
