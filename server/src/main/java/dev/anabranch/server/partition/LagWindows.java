@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
@@ -42,9 +43,9 @@ public interface LagWindows {
 
   /**
    * Returns whether the tail of {@code version} is arriving, and can have a transition of the
-   * workflow after {@code storedSequence}. The first call asks the tail's origin, and returns true.
+   * workflow that {@code tree} lacks. The first call asks the tail's origin, and returns true.
    */
-  boolean awaitsTransition(WorkflowKey key, long version, long storedSequence);
+  boolean awaitsTransition(WorkflowKey key, HistoryTree tree, long version);
 
   /**
    * Returns whether such a tail can still bring an outcome of {@code activity}. If so, the
@@ -52,10 +53,7 @@ public interface LagWindows {
    * if it is below {@code followedVersion}.
    */
   boolean awaitsOutcome(
-      WorkflowKey key,
-      List<HistorySegment> segments,
-      PendingActivity activity,
-      long followedVersion);
+      WorkflowKey key, HistoryTree tree, PendingActivity activity, long followedVersion);
 
   /**
    * Returns whether a tail that can still arrive would win over a branch that ends in {@code

@@ -158,7 +158,7 @@ public final class WorkflowTransaction {
     return (followedVersion > 0 && awaitsResultScan())
         || replication
             .lagWindows()
-            .awaitsOutcome(getKey(), entry.getTree().getSegments(), activity, followedVersion);
+            .awaitsOutcome(getKey(), entry.getTree(), activity, followedVersion);
   }
 
   private boolean hasPartialTail() {
@@ -306,9 +306,7 @@ public final class WorkflowTransaction {
   public boolean awaitsWinningTail(long version) {
     return version > 0
         && decision.getState().getTipId().getFailoverVersion() <= version
-        && replication
-            .lagWindows()
-            .awaitsTransition(getKey(), version, entry.getTree().getLastSequence(version));
+        && replication.lagWindows().awaitsTransition(getKey(), entry.getTree(), version);
   }
 
   /**

@@ -154,6 +154,37 @@ class PartialTailTest extends PaymentFixture {
     assertThat(getStepResults(central)).containsExactlyInAnyOrder("reserve@east", "live@central");
   }
 
+  /** The old site has renewed its version under lag, so the tail consists of two logs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tailThatSpansARenewalRepeatsNoStep(boolean isForked) {
+    startWorkflowsAndHoldReplication();
+    scheduleCharges(east, "reserve");
+    sendLargeSignals(new Random(1), SIGNAL_COUNT / 2);
+    east.killNodes();
+    east.startNodes();
+    sendLargeSignals(new Random(2), SIGNAL_COUNT / 2);
+    completeCharge(east, startCharge(east));
+    east.killNodes();
+    central.getClient().failOverByForce();
+    if (isForked) {
+      sendSignal(central, "rival");
+    }
+    restartEastOnLimitedLink();
+    awaitFirstPart();
+    if (isForked) {
+      scenario.runFor(MAX_STEP_WAIT);
+      scheduleCharges(central, "reserve");
+    }
+    ChargingWorker worker = new ChargingWorker(scenario, central);
+
+    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
+    finishScenario();
+
+    assertThat(worker.getChargedInputs()).doesNotContain("reserve");
+    assertThat(getStepResults(central)).startsWith("reserve@east");
+  }
+
   /** Its source can also die before it has told where the workflow's tail ends. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

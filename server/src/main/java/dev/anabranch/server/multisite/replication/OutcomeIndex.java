@@ -38,20 +38,20 @@ final class OutcomeIndex {
   }
 
   private final ReplicationSession session;
-  private final OriginLog log;
-  private final String sourceSite;
+  private final OriginLogs logs;
+  private final TailLogId logId;
   private final long startNanos;
   private State state = State.LOADING;
   private long[] hashes = {};
   private long lastSequence;
   private boolean isWaiting;
 
-  OutcomeIndex(ReplicationSession session, OriginLog log, String sourceSite) {
+  OutcomeIndex(ReplicationSession session, OriginLogs logs, TailLogId logId) {
     this.session = session;
-    this.log = log;
-    this.sourceSite = sourceSite;
+    this.logs = logs;
+    this.logId = logId;
     this.startNanos = session.getMonotonicNanos();
-    this.lastSequence = log.getStaged().getSequence();
+    this.lastSequence = getStagedSequence();
   }
 
   /** {@code key} is a step key or an input key. The function is part of the peer protocol. */
@@ -69,7 +69,7 @@ final class OutcomeIndex {
           : Lookup.POSSIBLE;
     }
     // A source that was restored from a backup can have less than another site relays.
-    if (state == State.COMPLETE && log.getStaged().getSequence() > lastSequence) {
+    if (state == State.COMPLETE && getStagedSequence() > lastSequence) {
       return Lookup.PENDING;
     }
     return state == State.ABANDONED
@@ -87,14 +87,20 @@ final class OutcomeIndex {
     isWaiting = true;
     OutcomeIndexRequest request =
         OutcomeIndexRequest.newBuilder()
-            .setNamespaceId(log.getNamespaceId())
-            .setFailoverVersion(log.getVersion())
+            .setNamespaceId(logId.namespaceId())
+            .setFailoverVersion(logId.version())
             .setFirstSequence(lastSequence + 1)
             .build();
     session.continueWith(
-        session.callPeer(sourceSite, ReplicationMethods.FETCH_OUTCOME_INDEX, request, CALL_TIMEOUT),
+        session.callPeer(
+            logId.sourceSite(), ReplicationMethods.FETCH_OUTCOME_INDEX, request, CALL_TIMEOUT),
         this::addPage,
         this::handleFailure);
+  }
+
+  private long getStagedSequence() {
+    OriginLog log = logs.findLog(logId.namespaceId(), logId.version());
+    return log == null ? 0 : log.getStaged().getSequence();
   }
 
   private void addPage(OutcomeIndexPage page) {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.replication;
 
+import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.history.HistorySegment;
@@ -13,6 +14,7 @@ import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.partition.LagWindows;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,7 @@ final class PartitionLagWindows implements LagWindows {
   private final OriginLogs logs;
   private final PeerSites peers;
   private final long startNanos;
-  private final Map<OriginLog, ArrivingTail> tailsByLog = new HashMap<>();
+  private final Map<TailLogId, ArrivingTail> tailsByLog = new HashMap<>();
   private @Nullable TailFetcher fetcher;
 
   /** What the origin of a stranded log has told about the entries that are yet to arrive. */
@@ -91,29 +93,30 @@ final class PartitionLagWindows implements LagWindows {
 
   @Override
   public boolean isInArrivingTail(String namespaceId, HistorySegment segment) {
-    return findArrivingLog(namespaceId, segment) != null;
+    long version = segment.getFailoverVersion();
+    return isStranded(namespaceId, segment)
+        && !listArrivingLogs(namespaceId, version, TAIL_IDLE_TIMEOUT).isEmpty();
   }
 
   @Override
-  public boolean awaitsTransition(WorkflowKey key, long version, long storedSequence) {
-    OriginLog log = logs.findLog(key.namespaceId(), version);
-    return log != null
-        && hasRecentEntry(log)
-        && isArriving(log)
-        && getTail(log).ends().mayEndAfter(key.workflowId(), storedSequence);
+  public boolean awaitsTransition(WorkflowKey key, HistoryTree tree, long version) {
+    return listArrivingLogs(key.namespaceId(), version, SHORT_IDLE_TIMEOUT).stream()
+        .anyMatch(
+            id ->
+                getTail(id)
+                    .ends()
+                    .mayEndAfter(key.workflowId(), tree.getLastSequence(id.version())));
   }
 
   @Override
   public boolean awaitsOutcome(
-      WorkflowKey key,
-      List<HistorySegment> segments,
-      PendingActivity activity,
-      long followedVersion) {
-    for (HistorySegment segment : segments) {
-      OriginLog log = findArrivingLog(key.namespaceId(), segment);
-      if (log != null
-          && (log.getVersion() < followedVersion || hasRecentEntry(log))
-          && canOutcomeArrive(log, key, segment, activity)) {
+      WorkflowKey key, HistoryTree tree, PendingActivity activity, long followedVersion) {
+    for (HistorySegment segment : tree.getSegments()) {
+      long version = segment.getFailoverVersion();
+      Duration timeout = version < followedVersion ? TAIL_IDLE_TIMEOUT : SHORT_IDLE_TIMEOUT;
+      if (isStranded(key.namespaceId(), segment)
+          && listArrivingLogs(key.namespaceId(), version, timeout).stream()
+              .anyMatch(id -> canOutcomeArrive(id, key, tree, activity))) {
         return true;
       }
     }
@@ -121,86 +124,106 @@ final class PartitionLagWindows implements LagWindows {
   }
 
   private boolean canOutcomeArrive(
-      OriginLog log, WorkflowKey key, HistorySegment segment, PendingActivity activity) {
+      TailLogId id, WorkflowKey key, HistoryTree tree, PendingActivity activity) {
     // The steps of earlier formats get their keys only from a scan of the whole tree.
     if (fetcher == null
         || session.context().directory().getFormatVersion() < FormatVersions.VERSION_3) {
       return true;
     }
     long inputKey = Fingerprints.getInputKey(activity.getAttributes());
-    return switch (getTail(log)
-        .index()
-        .lookUpStep(key.workflowId(), activity.getStepKey(), inputKey)) {
+    long storedSequence = tree.getLastSequence(id.version());
+    ArrivingTail tail = getTail(id);
+    return switch (tail.index().lookUpStep(key.workflowId(), activity.getStepKey(), inputKey)) {
       case PENDING -> true;
       case ABSENT -> false;
-      case POSSIBLE -> !fetcher.tryCompleteTail(key, segment, getSourceSite(log));
+      // A fetch continues a segment, so the log must bring the first transition of a later version.
+      case POSSIBLE ->
+          storedSequence == 0
+              ? tail.ends().mayEndAfter(key.workflowId(), 0)
+              : !fetcher.tryCompleteTail(key, id.version(), storedSequence, id.sourceSite());
     };
   }
 
-  /** Returns the log of {@code segment}, if that reaches into a tail which is still arriving. */
-  private @Nullable OriginLog findArrivingLog(String namespaceId, HistorySegment segment) {
-    OriginLog latest = logs.findLatestLog(namespaceId);
+  /** Returns whether a later version was activated without the end of {@code segment}. */
+  private boolean isStranded(String namespaceId, HistorySegment segment) {
     long version = segment.getFailoverVersion();
-    if (latest == null || version >= latest.getVersion()) {
-      return null;
+    for (OriginLog log : logs.listLogs(namespaceId)) {
+      if (log.getVersion() > version && log.getDescriptor().hasActivation()) {
+        List<Watermark> bounds = log.getDescriptor().getActivation().getWatermarksList();
+        if (segment.getLastSequence() > Watermarks.getOrStart(bounds, version).getSequence()) {
+          return true;
+        }
+      }
     }
-    OriginLog log = logs.findLog(namespaceId, version);
-    return log != null
-            && isArriving(log)
-            && segment.getLastSequence()
-                > getWindowStart(namespaceId, version, version + 1).getSequence()
-        ? log
-        : null;
+    return false;
   }
 
-  private boolean hasRecentEntry(OriginLog log) {
-    return log.getIdleTime(startNanos).compareTo(SHORT_IDLE_TIMEOUT) < 0;
-  }
-
-  private boolean isArriving(OriginLog log) {
-    return log.getIdleTime(startNanos).compareTo(TAIL_IDLE_TIMEOUT) < 0
-        && listAwaitedVersions(log.getNamespaceId()).contains(log.getVersion());
+  /**
+   * Returns the awaited logs of the tail that begins in {@code version}, or none if its source has
+   * sent nothing for {@code idleTimeout}. A tail continues in the versions that its site has taken
+   * over from itself.
+   */
+  private List<TailLogId> listArrivingLogs(String namespaceId, long version, Duration idleTimeout) {
+    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
+    List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
+    List<Long> versions = new ArrayList<>(List.of(version));
+    for (FailoverRecord failover : failovers) {
+      if (failover.getSourceVersion() == versions.getLast()
+          && FailoverPaths.hasLagWindow(failover)
+          && failover.getSourceSite().equals(failover.getTargetSite())) {
+        versions.add(failover.getTargetVersion());
+      }
+    }
+    if (versions.stream()
+        .map(each -> logs.findLog(namespaceId, each))
+        .noneMatch(log -> log != null && log.getIdleTime(startNanos).compareTo(idleTimeout) < 0)) {
+      return List.of();
+    }
+    String site =
+        session.context().topology().getSites().get(FailoverVersions.getSiteIndex(version));
+    return listAwaitedVersions(namespaceId).stream()
+        .filter(versions::contains)
+        .distinct()
+        .map(each -> new TailLogId(namespaceId, each, site))
+        .toList();
   }
 
   /** The active site requests the index as soon as a tail begins to arrive. */
   private void handleCommit(OriginLog log) {
     String namespaceId = log.getNamespaceId();
     if (!log.equals(logs.findLatestLog(namespaceId))
-        && session.getAuthority(namespaceId) instanceof Authority.Active
-        && isArriving(log)) {
-      getTail(log).index().continueLoad();
+        && session.getAuthority(namespaceId) instanceof Authority.Active) {
+      listArrivingLogs(namespaceId, log.getVersion(), TAIL_IDLE_TIMEOUT)
+          .forEach(id -> getTail(id).index().continueLoad());
     }
   }
 
-  private ArrivingTail getTail(OriginLog log) {
+  private ArrivingTail getTail(TailLogId id) {
     return tailsByLog.computeIfAbsent(
-        log,
+        id,
         _ -> {
-          scheduleIndexRemoval(log);
-          String sourceSite = getSourceSite(log);
-          return new ArrivingTail(
-              new OutcomeIndex(session, log, sourceSite), new TailEnds(session, log, sourceSite));
+          scheduleIndexRemoval(id);
+          return new ArrivingTail(new OutcomeIndex(session, logs, id), new TailEnds(session, id));
         });
   }
 
-  private void scheduleIndexRemoval(OriginLog log) {
+  private void scheduleIndexRemoval(TailLogId id) {
     session.schedule(
         INDEX_REMOVAL_INTERVAL,
         () -> {
-          if (isArriving(log)) {
-            scheduleIndexRemoval(log);
+          if (listAwaitedVersions(id.namespaceId()).contains(id.version())
+              && logs.listLogs(id.namespaceId()).stream().anyMatch(log -> isRecentLogOf(log, id))) {
+            scheduleIndexRemoval(id);
           } else {
-            tailsByLog.remove(log);
+            tailsByLog.remove(id);
           }
         });
   }
 
-  private String getSourceSite(OriginLog log) {
-    return session
-        .context()
-        .topology()
-        .getSites()
-        .get(FailoverVersions.getSiteIndex(log.getVersion()));
+  private boolean isRecentLogOf(OriginLog log, TailLogId id) {
+    return FailoverVersions.getSiteIndex(log.getVersion())
+            == FailoverVersions.getSiteIndex(id.version())
+        && log.getIdleTime(startNanos).compareTo(TAIL_IDLE_TIMEOUT) < 0;
   }
 
   @Override

@@ -18,16 +18,14 @@ final class TailEnds {
   private static final int MAX_REMEMBERED_COUNT = 16_384;
 
   private final ReplicationSession session;
-  private final OriginLog log;
-  private final String sourceSite;
+  private final TailLogId logId;
   private final Set<String> requestedWorkflowIds = new HashSet<>();
   private final Map<String, Long> endSequencesByWorkflowId =
       BoundedMap.createLruMap(MAX_REMEMBERED_COUNT);
 
-  TailEnds(ReplicationSession session, OriginLog log, String sourceSite) {
+  TailEnds(ReplicationSession session, TailLogId logId) {
     this.session = session;
-    this.log = log;
-    this.sourceSite = sourceSite;
+    this.logId = logId;
   }
 
   /**
@@ -48,13 +46,14 @@ final class TailEnds {
   private void requestEnd(String workflowId) {
     WorkflowTailRequest request =
         WorkflowTailRequest.newBuilder()
-            .setNamespaceId(log.getNamespaceId())
+            .setNamespaceId(logId.namespaceId())
             .setWorkflowId(workflowId)
-            .setAfterId(TransitionIds.createId(log.getVersion(), 0))
+            .setAfterId(TransitionIds.createId(logId.version(), 0))
             .setIsEndOnly(true)
             .build();
     session.continueWith(
-        session.callPeer(sourceSite, ReplicationMethods.FETCH_WORKFLOW_TAIL, request, CALL_TIMEOUT),
+        session.callPeer(
+            logId.sourceSite(), ReplicationMethods.FETCH_WORKFLOW_TAIL, request, CALL_TIMEOUT),
         page -> {
           requestedWorkflowIds.remove(workflowId);
           endSequencesByWorkflowId.put(workflowId, page.getEndSequence());

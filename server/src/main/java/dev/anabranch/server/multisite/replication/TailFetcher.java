@@ -3,7 +3,6 @@ package dev.anabranch.server.multisite.replication;
 import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.replication.WorkflowTailPage;
 import dev.anabranch.protocol.replication.WorkflowTailRequest;
 import dev.anabranch.server.multisite.replication.BacklogWindow.Permit;
@@ -46,13 +45,14 @@ final class TailFetcher {
   }
 
   /**
-   * Returns whether the workflow has all inputs and outcomes of the tail that {@code segment} is a
-   * part of. Otherwise starts to fetch them. After a failure, the next call resumes.
+   * Returns whether the workflow has all inputs and outcomes of its tail of {@code version}, which
+   * its tree has up to {@code treeSequence}. Otherwise starts to fetch them. After a failure, the
+   * next call resumes.
    */
-  boolean tryCompleteTail(WorkflowKey key, HistorySegment segment, String sourceSite) {
-    Tail tail = new Tail(key, segment.getFailoverVersion());
+  boolean tryCompleteTail(WorkflowKey key, long version, long treeSequence, String sourceSite) {
+    Tail tail = new Tail(key, version);
     Progress progress = progressByTail.getOrDefault(tail, new Progress(0, Long.MAX_VALUE));
-    long storedSequence = Math.max(segment.getLastSequence(), progress.storedSequence());
+    long storedSequence = Math.max(treeSequence, progress.storedSequence());
     if (storedSequence >= progress.endSequence()) {
       return true;
     }
