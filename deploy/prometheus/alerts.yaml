@@ -183,7 +183,10 @@ groups:
           summary: "{{ $labels.instance }} has found a missing or damaged object in an archive"
           description: "The node's log names the object. Restore it from the store's own copies."
       - alert: AnabranchDiskAlmostFull
-        expr: disk_free_bytes{job="anabranch"} / disk_total_bytes < 0.15
+        expr: >-
+          disk_free_bytes{job="anabranch"} / disk_total_bytes < 0.15
+          or disk_free_bytes{job="anabranch"} / disk_total_bytes
+          < on (job, instance) group_left 0.1 + anabranch_disk_reserve_bytes / on (job, instance) disk_total_bytes
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -131,6 +131,24 @@ tests:
         exp_samples:
           - {labels: '{alertname="AnabranchDiskAlmostFull"}', value: 1}
 
+  - name: The reserve of a small disk exceeds 15%, and the alert still precedes it
+    interval: 1m
+    input_series:
+      - series: 'disk_free_bytes{job="anabranch", site="east", instance="east-1", path="/data"}'
+        values: '45x9 35x10'
+      - series: 'disk_total_bytes{job="anabranch", site="east", instance="east-1", path="/data"}'
+        values: '100x20'
+      - series: 'anabranch_disk_reserve_bytes{job="anabranch", site="east", instance="east-1"}'
+        values: '30x20'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="AnabranchDiskAlmostFull"}', value: 1}
+
   - name: A failover is reported for 15 minutes
     interval: 1m
     input_series:
