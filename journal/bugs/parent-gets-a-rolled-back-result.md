@@ -9,7 +9,7 @@
   The request now waits for the child's own tail. If that stalls, it writes to the open child, so that the tail loses and the child closes again.
 - **Test.** `RolledBackChildResultTest`. Its first case failed before the fix, and two delayed tails failed with the first attempt. The tester's run was not repeated.
 - **Cost.** One more message for each such result. `rollback list` shows it as `refused`. No record or field is new.
-- **Remains.** If only the child's close rolls back, the parent's winning branch already has the result, and its code has run. The same holds for a child whose start has rolled back and whose result is used.
+- **Remains.** If only the child's close rolls back, the parent's winning branch already has the result, and its code has run.
   [The manual](../../docs/messages.md#after-a-loss-of-confirmed-history) lists this among the costs of such a loss.
 - **Why the simulator and `check` missed it.** No invariant compares a parent's result with its child's after a loss.
 
