@@ -22,8 +22,9 @@
 
 ## Counted IDs
 
-An ID with one trailing number that does not exceed its event ID is now refused in a lag window, as an SDK's counter is. Such an ID names a position, and a position can
+An ID with one trailing number that follows a separator and does not exceed its event ID is now refused in a lag window, as an SDK's counter is. Such an ID names a position, and a position can
 be another step on another branch. `resultCompletesNoOtherStepIfTheApplicationCountsItsSteps` failed for all four of its IDs without the change.
+The first form needed no separator, and a tester (a model) noticed that it refused `upload-to-s3`. So `step3` is not covered.
 This moves the boundary and does not remove it. The cost is that a business ID such as `invoice-2` waits for the old site too, unless it is the workflow ID's number or the report uses a token.
 
 **No rule is exact.** In both executions the winner has dispatched `approval` for order B, the old site is down, and a report for `approval` arrives.

@@ -195,7 +195,7 @@ class ActivityIdConflictTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"step-3", "step0", "Approval #02", "shipment/leg/1"})
+  @ValueSource(strings = {"step-3", "step_0", "Approval #02", "shipment/leg/1"})
   void resultCompletesNoOtherStepIfTheApplicationCountsItsSteps(String countedId) {
     strandActivity(countedId);
     forkAtWest("order-B");
@@ -205,7 +205,7 @@ class ActivityIdConflictTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"customs-filing-4711", "report-2027-01-03", "approval"})
+  @ValueSource(strings = {"customs-filing-4711", "report-2027-01-03", "upload-to-s3", "approval"})
   void resultIsAcceptedByABusinessIdWithoutTheTail(String businessId) {
     strandActivity(businessId);
     forkAtWest("order-A");

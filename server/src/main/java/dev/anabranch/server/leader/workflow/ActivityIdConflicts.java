@@ -50,7 +50,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActivityIdConflicts {
   private static final Pattern COUNTER = Pattern.compile("[1-9]\\d{0,8}");
-  private static final Pattern NAME_WITH_COUNTER = Pattern.compile("\\D*(\\d{1,9})");
+  private static final Pattern NAME_WITH_COUNTER =
+      Pattern.compile("(?:\\D*[^\\p{L}\\d])?(\\d{1,9})");
   private static final Pattern UUID_WITH_VERSION =
       Pattern.compile(
           "\\p{XDigit}{8}-\\p{XDigit}{4}-(\\d)\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
@@ -203,7 +204,8 @@ final class ActivityIdConflicts {
 
   /**
    * An application that numbers its steps, as in {@code step-3}, has no more of them than events. A
-   * number in the workflow ID is the same on every branch.
+   * number that is part of a word, as in {@code upload-to-s3}, is no counter. A number in the
+   * workflow ID is the same on every branch.
    */
   private static boolean canBeCounted(PendingActivity activity, String workflowId) {
     String activityId = activity.getAttributes().getActivityId();
