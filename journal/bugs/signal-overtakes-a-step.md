@@ -18,10 +18,16 @@
   | In a loop of step and approval, the second signal was not held | Progress was a count of steps, which was equal for both signals | It includes the last step's key, and the salvages of the same decision |
   | A regression: of two parallel results that had shared a task with `cancel`, the first got a task of its own, and the winner charged | Only the last outcome was deferred | `PrecedingSteps` compares event IDs to find what the last preceding step's task had seen. A buffered outcome has no ID, and is salvaged only if the run is otherwise idle |
 
-- **Tests.** `SignalOrderTest`, `PendingSignalTest.signalFollowsAnEarlierResultOfAStepThatTheWinnerHasNotScheduled` and `ReinjectionTest.firesOnlyTheTimersThatWereDueBeforeTheSignal`.
+- **Tests.** `SignalOrderTest`, `RandomSignalOrderTest`, `PendingSignalTest.signalFollowsAnEarlierResultOfAStepThatTheWinnerHasNotScheduled` and `ReinjectionTest.firesOnlyTheTimersThatWereDueBeforeTheSignal`.
 - **Cost.** A held signal waits for one workflow task per lost step, and takes a reconciliation pass for each. Each deferred outcome takes one more transition. Without a worker, the signal is 10 s later.
   A winner that has passed all lost steps, and has a task when the tail arrives, delays the signal by that task. Nothing is stored. The cost in a large rollback was not measured.
 - **Why the checks missed it.** No promise orders signals and steps, and scripted workflows accept a signal at any time.
+
+## Open
+
+- The signal shares a task with the last result even if a task of the losing branch had seen that result alone. Code that clears its flag after the step loses the signal, as it can with a slow worker.
+  A pending input does not say which task preceded it. The next step is to read that from the losing branch. `SignalOrderTest.signalFollowsTheTaskThatHadSeenTheLastResult` is the expected failure.
+- The steps of a run that the losing branch began by continue-as-new were not salvaged in the tester's script, so they do not hold a signal.
 
 ## What has no fix
 

@@ -239,6 +239,25 @@ class SignalOrderTest extends StrandedTailFixture {
     finishScenario();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A re-injected signal shares the task of a result that an earlier task had seen",
+      withExceptions = AssertionError.class)
+  void signalFollowsTheTaskThatHadSeenTheLastResult() {
+    sendSignal(east, "invoice");
+    runTask(east, createStep(1));
+    completeCharge(east, startCharge(east));
+    runTask(east);
+    sendSignal(east, "approve");
+    forkAndHeal();
+    var firstTask = pollWorkflowTask(central);
+    var nextTask = startWorkflowPoll();
+
+    completeTask(central, firstTask, createStep(1));
+
+    assertThat(listNewEvents(nextTask)).containsExactly(RESULT);
+  }
+
   /** A winner that awaits the signal for 3 s sends the same commands, and must get it at once. */
   @Test
   @ExpectedToFail(
