@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A declaration at west rolls back the parent's receipt of a child's result. */
 class RolledBackChildResultTest extends ThreeSiteFixture {
@@ -93,6 +94,20 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
 
     assertThat(listCompletionEvents()).hasSize(1);
     finishScenario();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The parent's tail has the result, and wins without the child's",
+      withExceptions = AssertionError.class)
+  void parentHasNoResultOfAChildWhoseCloseHasRolledBack() {
+    completeChildWithoutWest();
+
+    DeclaredLoss.rollBackWorkflow(scenario, west.getName(), childId);
+
+    boolean isChildClosed =
+        west.getClient().describeRun(childId, "").getWorkflowExecutionInfo().hasCloseTime();
+    assertThat(listCompletionEvents()).hasSize(isChildClosed ? 1 : 0);
   }
 
   private void completeChildWithoutWest() {
