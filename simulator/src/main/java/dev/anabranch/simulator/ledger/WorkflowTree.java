@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All transitions of one workflow ID, and each site's winning tip over time. */
@@ -104,18 +105,28 @@ public final class WorkflowTree {
     Set<String> inputIds =
         collectInputIds(getLosingTransitions(), input -> !winningIds.contains(input.getOriginId()));
     inputIds.removeAll(collectInputIds(winners, _ -> true));
-    // The winning retry of a lost start has no receipt either.
+    // The winning retry of a lost operation has no receipt either.
     winners.stream()
         .flatMap(transition -> transition.getRecords().stream())
-        .filter(TransitionRecord::hasRunStarted)
-        .forEach(
-            record ->
-                inputIds.remove(InputIds.forLostStart(record.getRunStarted().getRequestId())));
-    // Nor has the winning retry of a lost deletion.
-    getWinningTip().getDeletedRunIds().stream()
-        .map(InputIds::forDeletion)
+        .flatMap(WorkflowTree::listOperationIds)
         .forEach(inputIds::remove);
     return inputIds;
+  }
+
+  /**
+   * Returns the input IDs under which a rollback lists the operation that {@code record} applies.
+   */
+  private static Stream<String> listOperationIds(TransitionRecord record) {
+    if (record.hasRunStarted()) {
+      String requestId = record.getRunStarted().getRequestId();
+      return Stream.of(
+          record.getRunStarted().getBaseRunId().isEmpty()
+              ? InputIds.forLostStart(requestId)
+              : InputIds.forLostReset(requestId));
+    }
+    return record.hasRunDeleted()
+        ? Stream.of(InputIds.forDeletion(record.getRunDeleted().getRunId()))
+        : InputIds.findPauseId(record.getCall().getCallId()).stream();
   }
 
   public @Nullable StoredTransition findTip(String site) {
