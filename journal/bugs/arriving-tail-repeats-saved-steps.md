@@ -7,10 +7,11 @@
   The activities then did not wait for their outcomes either, because only a run with a salvaged step or a re-injected input consulted the index.
 - **Fix.** `WorkflowTransaction.awaitsOwnTail` holds while the old site has a later transition of the workflow, or has not said so yet. Task starts, deadlines and messages wait for it. `TailBarrier` takes the task out of its queue meanwhile.
   A client's write still forks the workflow at once. So every workflow with a part of an arriving tail now consults the index.
+- **Two gaps of the first fix,** which a further tester (a model) found. A live signal ended the wait, and the overdue timeout then failed 10 of 10 completed workflows. Deadlines now also wait while the tail can have the outcome of an attempt that the old site started, or whose timeout is due.
+  And a new leader waited 30 s for an old site that had died again. It no longer does once that site is detached.
 - **Two logs.** A site that restarts under lag takes its namespace over from itself, and its tail then spans two versions. The end of the first looked like the end of the tail, and its index lacked the later outcomes. Both questions now go to every log of the tail.
 - **Its own connections.** The index and the fetch shared the tail's connections, and timed out behind it on a thin link. They now use those of requests.
-- **Test.** In `PartialTailTest`, `partOfAWinningTailDispatchesNothing`, `partOfAWinningTailTimesNothingOut`, `stepWaitsForItsOutcomeIfASignalForksAPartOfAWinningTail` and `tailThatSpansARenewalRepeatsNoStep` fail without the fix.
-  `taskOfAWinningTailIsDispatchedOnceNothingMoreCanArrive` bounds the wait. The tester's script passes in both variants.
-- **Cost.** A task of a winning tail waits for one call to the old site and at least 100 ms, and a deadline for 1 s. If the old site dies again, they wait 30 s from its last entry or from the partition's change of leader.
+- **Test.** `WinningTailTest`. Its cases fail without their fixes, except `taskOfAWinningTailIsDispatchedOnceNothingMoreCanArrive`, which bounds the wait. The tester's script passes in both variants.
+- **Cost.** A task of a winning tail waits for one call to the old site and at least 100 ms, and a deadline for 1 s. If the old site dies again, they wait 30 s from its last entry, or from a change of leader before its detachment.
   After that the workflow continues from the part that has arrived, as after any failover. With an old site of 0.4.0, they wait for the partition's whole tail.
 - **Why it was missed.** `stranded-storm` and the earlier cases fork every workflow before its tail arrives. A tail of the random runs arrives in one or two segments, so they still have no invariant for this.

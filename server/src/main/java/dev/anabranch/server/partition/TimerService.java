@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -189,6 +190,7 @@ final class TimerService {
   }
 
   private void fireDeadlines(TimerRow row, WorkflowEntry entry, InputLookup inputs) {
+    AtomicBoolean isHeld = new AtomicBoolean();
     TransitionId previousTipId = entry.getState().getTipId();
     Futures.logUnexpectedFailure(
         store
@@ -197,13 +199,14 @@ final class TimerService {
                 entry,
                 inputs,
                 update -> {
-                  if (!update.awaitsOwnTail()) {
+                  isHeld.set(update.holdsDeadlines());
+                  if (!isHeld.get()) {
                     deadlineHandler.accept(update);
                   }
                   return true;
                 }));
     // The pipeline has logged any failure. The row stays, so the next visit repeats the attempt.
-    boolean hasFired = !previousTipId.equals(entry.getState().getTipId());
+    boolean hasFired = !isHeld.get() && !previousTipId.equals(entry.getState().getTipId());
 
     long retryMillis = context.getWallClockMillis() + RETRY_DELAY.toMillis();
     if (entry.getHead().getTimerMillis() == row.timeMillis()) {

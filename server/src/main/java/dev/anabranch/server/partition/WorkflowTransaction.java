@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.TransitionRange;
@@ -159,6 +160,26 @@ public final class WorkflowTransaction {
         || replication
             .lagWindows()
             .awaitsOutcome(getKey(), entry.getTree(), activity, followedVersion);
+  }
+
+  /**
+   * Returns whether no deadline may fire, because an arriving tail can have an outcome that
+   * preceded it. That outcome is then fetched.
+   */
+  boolean holdsDeadlines() {
+    return awaitsOwnTail()
+        || (hasPartialTail()
+            && decision.getRun().getActivitiesList().stream()
+                .filter(
+                    activity ->
+                        hasEarlierAttempt(activity)
+                            || ActivityTimeouts.isTimeoutDue(decision, activity))
+                .anyMatch(activity -> canOutcomeArrive(activity, /* followedVersion= */ 0)));
+  }
+
+  private boolean hasEarlierAttempt(PendingActivity activity) {
+    return activity.hasStartTransitionId()
+        && activity.getStartTransitionId().getFailoverVersion() < decision.getFailoverVersion();
   }
 
   private boolean hasPartialTail() {

@@ -2,19 +2,13 @@ package dev.anabranch.systemtest.steps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
-import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.ChargingWorker;
-import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.temporal.api.command.v1.Command;
-import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,16 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The stranded tail of the partition takes a minute to arrive, and no step or message waits for all
  * of it.
  */
-class PartialTailTest extends PaymentFixture {
-  private static final String OTHER_ID = "other";
-  private static final String TARGET_ID = "target";
-  private static final int LINK_BYTES_PER_SECOND = 20_000;
-  private static final int SIGNAL_BYTES = 10_000;
-  private static final int SIGNAL_COUNT = 120;
-  private static final Duration TAIL_TRANSFER_TIME =
-      Duration.ofSeconds(SIGNAL_COUNT * SIGNAL_BYTES / LINK_BYTES_PER_SECOND);
-  private static final Duration MAX_STEP_WAIT = Duration.ofSeconds(5);
-
+class PartialTailTest extends PartialTailFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void stepWithoutALostOutcomeIsDispatchedAtOnce(boolean hasLaterLostStep) {
@@ -93,119 +78,6 @@ class PartialTailTest extends PaymentFixture {
     assertThat(startCharge(central).getTaskToken()).isEmpty();
     finishScenario();
     assertThat(getStepResults(west)).containsExactly("reserve@east");
-  }
-
-  /** The part that has arrived ends with a waiting workflow task, or with a waiting activity. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void partOfAWinningTailDispatchesNothing(boolean endsWithActivity) {
-    startWorkflowsAndHoldReplication();
-    if (endsWithActivity) {
-      scheduleCharges(east, "reserve");
-    } else {
-      sendSignal(east, "first");
-    }
-    sendLargeSignals(new Random(1), SIGNAL_COUNT);
-    if (!endsWithActivity) {
-      scheduleCharges(east, "reserve");
-    }
-    completeCharge(east, startCharge(east));
-    ChargingWorker worker = receivePartWithWorker();
-
-    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
-    finishScenario();
-
-    assertThat(listRollbacks(central)).isEmpty();
-    assertThat(worker.getChargedInputs()).doesNotContain("reserve");
-    assertThat(getStepResults(central)).startsWith("reserve@east");
-  }
-
-  @Test
-  void partOfAWinningTailTimesNothingOut() {
-    startWorkflowsAndHoldReplication();
-    scheduleCharges(east, "reserve");
-    PollActivityTaskQueueResponse task = startCharge(east);
-    sendLargeSignals(new Random(1), SIGNAL_COUNT);
-    completeCharge(east, task);
-    east.killNodes();
-    central.getClient().failOverByForce();
-    scenario.runFor(ATTEMPT_TIMEOUT);
-    restartEastOnLimitedLink();
-
-    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
-    finishScenario();
-
-    assertThat(listRollbacks(central)).isEmpty();
-    assertThat(getStepResults(central)).containsExactly("reserve@east");
-  }
-
-  @Test
-  void stepWaitsForItsOutcomeIfASignalForksAPartOfAWinningTail() {
-    startWorkflowsAndHoldReplication();
-    scheduleCharges(east, "reserve");
-    sendLargeSignals(new Random(1), SIGNAL_COUNT);
-    completeCharge(east, startCharge(east));
-    failOverAndRestartEast();
-    awaitFirstPart();
-
-    runCharge(central, "live");
-
-    finishScenario();
-    assertThat(getStepResults(central)).containsExactlyInAnyOrder("reserve@east", "live@central");
-  }
-
-  /** The old site has renewed its version under lag, so the tail consists of two logs. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void tailThatSpansARenewalRepeatsNoStep(boolean isForked) {
-    startWorkflowsAndHoldReplication();
-    scheduleCharges(east, "reserve");
-    sendLargeSignals(new Random(1), SIGNAL_COUNT / 2);
-    east.killNodes();
-    east.startNodes();
-    sendLargeSignals(new Random(2), SIGNAL_COUNT / 2);
-    completeCharge(east, startCharge(east));
-    east.killNodes();
-    central.getClient().failOverByForce();
-    if (isForked) {
-      sendSignal(central, "rival");
-    }
-    restartEastOnLimitedLink();
-    awaitFirstPart();
-    if (isForked) {
-      scenario.runFor(MAX_STEP_WAIT);
-      scheduleCharges(central, "reserve");
-    }
-    ChargingWorker worker = new ChargingWorker(scenario, central);
-
-    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
-    finishScenario();
-
-    assertThat(worker.getChargedInputs()).doesNotContain("reserve");
-    assertThat(getStepResults(central)).startsWith("reserve@east");
-  }
-
-  /** Its source can also die before it has told where the workflow's tail ends. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void taskOfAWinningTailIsDispatchedOnceNothingMoreCanArrive(boolean doesSourceDie) {
-    startWorkflowsAndHoldReplication();
-    scheduleCharges(east, "reserve");
-    sendLargeSignals(new Random(1), SIGNAL_COUNT);
-    failOverAndRestartEast();
-    awaitFirstPart();
-    if (doesSourceDie) {
-      east.killNodes();
-    }
-
-    long startNanos = scenario.getScheduler().getNowNanos();
-    completeCharge(central, startCharge(central));
-
-    assertThat(getElapsedTime(startNanos))
-        .isLessThan(MAX_STEP_WAIT.plusSeconds(doesSourceDie ? 40 : 0));
-    assertTailIsIncomplete();
-    finishScenario();
-    assertThat(getStepResults(west)).containsExactly("reserve@central");
   }
 
   /** The fetch has re-injected every signal, and its outcomes are only at the first new site. */
@@ -367,13 +239,6 @@ class PartialTailTest extends PaymentFixture {
     return firstSignal;
   }
 
-  private void startWorkflowsAndHoldReplication() {
-    startOtherWorkflow();
-    startWithoutWorkers(TARGET_ID);
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-  }
-
   private void strandMessage() {
     startWorkflowsAndHoldReplication();
     sendMessage(east);
@@ -399,51 +264,6 @@ class PartialTailTest extends PaymentFixture {
         .toList();
   }
 
-  private void awaitFirstPart() {
-    central
-        .getClient()
-        .pollUntil(
-            "the first part of the tail",
-            () -> central.getClient().getHistory(OTHER_ID, ""),
-            events -> events.size() > 2);
-  }
-
-  private ChargingWorker receivePartWithWorker() {
-    failOverAndRestartEast();
-    awaitFirstPart();
-    return new ChargingWorker(scenario, central);
-  }
-
-  private void failOverAndRestartEast() {
-    east.killNodes();
-    central.getClient().failOverByForce();
-    restartEastOnLimitedLink();
-  }
-
-  private void startOtherWorkflow() {
-    startWithoutWorkers(OTHER_ID);
-  }
-
-  private void startWithoutWorkers(String workflowId) {
-    var start =
-        scenario.getRequests().createStart(workflowId, Payloads.getDefaultInstance()).toBuilder();
-    start.getTaskQueueBuilder().setName("without-workers");
-    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
-  }
-
-  private void sendLargeSignals(Random random, int signalCount) {
-    byte[] incompressibleData = new byte[SIGNAL_BYTES];
-    for (int index = 0; index < signalCount; index++) {
-      random.nextBytes(incompressibleData);
-      var request = scenario.getRequests().createSignal(OTHER_ID, "large").toBuilder();
-      request
-          .getInputBuilder()
-          .addPayloadsBuilder()
-          .setData(ByteString.copyFrom(incompressibleData));
-      east.getClient().sendSignal(request.build());
-    }
-  }
-
   private void receiveFirstPart(String firstSignal) {
     east.killNodes();
     central.getClient().failOverByForce();
@@ -455,24 +275,5 @@ class PartialTailTest extends PaymentFixture {
             "the re-injection",
             () -> getSignals(central),
             signals -> signals.contains(firstSignal));
-  }
-
-  private void restartEastOnLimitedLink() {
-    // What the killed process had in flight would queue on the limited link for several seconds.
-    scenario.getNetwork().healAll();
-    scenario.runFor(Duration.ofSeconds(1));
-    scenario
-        .getNetwork()
-        .limitBandwidth(
-            Route.matchReplication().and(Route.matchSite("east")), LINK_BYTES_PER_SECOND);
-    east.startNodes();
-  }
-
-  private void assertTailIsIncomplete() {
-    assertThat(central.getClient().getHistory(OTHER_ID, "")).hasSizeLessThan(SIGNAL_COUNT / 2);
-  }
-
-  private Duration getElapsedTime(long startNanos) {
-    return Duration.ofNanos(scenario.getScheduler().getNowNanos() - startNanos);
   }
 }

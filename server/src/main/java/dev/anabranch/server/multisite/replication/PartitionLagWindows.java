@@ -11,6 +11,7 @@ import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.namespace.FailoverPaths;
 import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.server.partition.LagWindows;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
@@ -174,13 +175,20 @@ final class PartitionLagWindows implements LagWindows {
         versions.add(failover.getTargetVersion());
       }
     }
-    if (versions.stream()
-        .map(each -> logs.findLog(namespaceId, each))
-        .noneMatch(log -> log != null && log.getIdleTime(startNanos).compareTo(idleTimeout) < 0)) {
-      return List.of();
-    }
     String site =
         session.context().topology().getSites().get(FailoverVersions.getSiteIndex(version));
+    // A new leader gives the source the timeout to resume, unless that is known to be down.
+    boolean isDown =
+        idleTimeout.equals(SHORT_IDLE_TIMEOUT)
+            && namespace != null
+            && NamespaceSites.isDetached(namespace, site);
+    long idleStartNanos = isDown ? startNanos - idleTimeout.toNanos() : startNanos;
+    if (versions.stream()
+        .map(each -> logs.findLog(namespaceId, each))
+        .noneMatch(
+            log -> log != null && log.getIdleTime(idleStartNanos).compareTo(idleTimeout) < 0)) {
+      return List.of();
+    }
     return listAwaitedVersions(namespaceId).stream()
         .filter(versions::contains)
         .distinct()
