@@ -18,7 +18,10 @@ Nothing bounded a task's wait below the 3 minutes in which every workflow must c
 
 ## Results
 
-The first 500 seeds with faults found no bug in matching. One failed for [another cause](bugs/update-refused-after-its-run-is-deleted.md). Two of 120 seeds without faults found [a bug in the rate per key](bugs/key-rate-spent-on-ended-tasks.md).
+The first 500 seeds with faults found no bug in matching. One failed for [another cause](bugs/update-refused-after-its-run-is-deleted.md). Of 900 further seeds, one failed and is not diagnosed: in seed 7200557, the read of an expired run gets `DATA_LOSS` because a batch of the archive was truncated.
+The manual describes such a failure for a run that a rollback can have closed again, so the check can be too strict.
+
+Two of 120 seeds without faults found [a bug in the rate per key](bugs/key-rate-spent-on-ended-tasks.md).
 
 The invariant does not replace `BacklogInvariant`. With the row of a first activity deleted on purpose, as in [clients-2](bugs/second-activity-deletes-backlog-row.md), ten seeds without faults passed.
 The probable reason is that the task's offer outlives its row for longer than these backlogs last.

@@ -29,6 +29,8 @@
   A pending input does not say which task preceded it. The next step is to read that from the losing branch. `SignalOrderTest.signalFollowsTheTaskThatHadSeenTheLastResult` is the expected failure.
 - The steps of a run that the losing branch began by continue-as-new were not salvaged in the tester's script, so they do not hold a signal.
 
+Of that script's 51 workflows, in 17 shapes, 49 hung before the fix. In two runs after it, 5 and 4 hung, all of these two kinds.
+
 ## What has no fix
 
 | The winner | Execution 1 | Execution 2 |
