@@ -26,7 +26,7 @@ And a lost failure is compared with the branch that saved it, for which its last
 
 Steps of formats 1 and 2 get their keys from a scan of the tree, so such a deployment waits as before. A tail of format 2 that is still arriving when the deployment is raised to 3 can repeat a step on another task queue.
 
-Messages still wait for the partition's tail, if their sender or target has a partial tail and no write under the new version. Sending a stranded message earlier would fork targets whose tails have not begun to arrive.
+Messages [wait only for the tails of their own workflows](bugs/message-waits-for-the-partitions-tail.md), and so do [the tasks and deadlines of a winning tail](bugs/arriving-tail-repeats-saved-steps.md).
 
 ## Measurements
 
@@ -46,7 +46,7 @@ Both sides have this generator. The new side also has the other changes of those
 | Reconciliation | 70 s | **89 s** |
 | The virtual cores waited for the host | 98 s | 33 s |
 
-**The final code was not run at that size.** It adds the pacing by task waits below. With `--scale 0.15 --load 1`, and all three sites and the checker on five cores of a busy machine:
+**The code of that change was not run at that size.** It adds the pacing by task waits below. With `--scale 0.15 --load 1`, and all three sites and the checker on five cores of a busy machine:
 
 | Run, in order | Forked workflows: p99; longest | Over 5 s | Refused attempts | Repeated | Reconciliation, s |
 | --- | --- | --- | --- | --- | --- |
@@ -65,15 +65,45 @@ That cause is inferred: the run kept no logs. Workers that take 80 ms per workfl
 | The rate follows | Refused attempts: first 20 s; later | Forked workflows' p99 | Reconciliation, s |
 | --- | --- | --- | --- |
 | Admission's delay only | 1,471; 14,109 | 1.9 s | 88 |
-| Also the wait of the workflow tasks of runs with a re-injection. Chosen | 4,035; 1,438 | 1.1 s | 83 |
+| Also the wait of the workflow tasks of runs with a re-injection. Chosen, and removed in 42212338 | 4,035; 1,438 | 1.1 s | 83 |
 | Also a slow increase after each delay: 411ed014, removed in e92349c4 | 8,608; 1,459 | 1.6 s | 88 |
 
 A wrong guess: that the later refusals come from the rate's overshoot. The slow increase removed none.
 
+## A bound in place of the rate
+
+At full size, metrics confirmed the queue: up to 655 tasks waited, for a mean of 30 to 180 ms, and the rate swung between 1,000 and 55,000. A rate finds the workers' capacity only by exceeding it.
+
+| Option | Verdict |
+| --- | --- |
+| A lower priority for re-injected tasks | Not built. It would let reconciliation ignore the workers, but needs a stored flag, a promotion when a live signal arrives, and a guard against starvation. |
+| A bound on the re-injected tasks that have not started | Chosen: `ReinjectionWindow`. A task queue has 48 slots, divided among the partitions, and at least one in each. |
+
+A bound alone would never end without workers, and would starve behind another backlog. So a queue without a start for 3 s has no bound, and every fourth start of another task frees a slot.
+With 512 partitions, one slot each is too many for few workers, so a wait over 30 ms delays the slot's reuse. That part ran only with one partition in the simulator, and with 12 on processes.
+A workflow with pending inputs that gets a live write goes to the front of the queue of passes.
+
+`--nodes 1 --scale 1 --load 5` on a 32-vCPU AMD EPYC guest, one run each. Only the third ran to its verdict: it passed, and repeated none of the 20,300 steps.
+
+| | The rate | The bound, with a profiler | 5e051a89 | The same without the p99 rule |
+| --- | --- | --- | --- | --- |
+| The virtual cores waited for the host, s | **3,873** | 9 | 18 | 11 |
+| Refused attempts | 617 | 0 | 0 | 0 |
+| Forked workflows' p99, steady and during, ms | Lost | 7.6; 34 | 8.2; 32 | 9.0; 36 |
+| Their longest step, ms | Lost | 102 | 85 | 97 |
+| The old site's p99, steady and during, ms | Lost | 6.4; 27 | 6.1; 26 | 7.1; 32 |
+| The new site's | Lost | 7.0; 23 | 6.5; 23 | 7.0; 24 |
+| Reconciliation, s | 121 | 76 | 68 | 57 |
+
+The first run was disturbed, and reached its time limit before it printed its latencies. So f8211819 above is the fair comparison. The checker's own workflows have a low rate, and no run had live load near 70% of saturation.
+
+After the second run, with the checker paused, `rollback list` printed its first line after 1.8 s and 100,000 records after 12 s. `rollback steps` took 7.6 s. A list without any record takes 1.9 s too, so the first line's time is the command's start.
+
 ## What stands in the way
 
-- **Refusals and the p99.** In the first 5 s after the heal, every run on five cores had a p99 of 170 to 420 ms even in other namespaces, and idle time was nil. The third site, which has no live traffic, then catches up unpaced on the same cores.
-  At full size those seconds were like the rest, so five cores cannot show whether the final code still refuses there. Next: one run at full size, and a bound on the re-injected tasks that have not started, in place of a rate.
-- **The duration.** It grew, from 68 to 76 s to 80 to 99 s. Live steps now run during the reconciliation instead of after it, and the rate yields to them. At full size the whole run used 9 of 32 cores on average, so the pacer's margin sets the duration, and not the CPU.
-  The profile is flat: storing the tail is 20% of the old site's samples and 6% of the new site's, and the index is not among the first 110 methods. A wider margin would shorten it, at the cost of a p99 that already misses its target.
+- **The p99 is a garbage collection.** In the third run the old site paused 320 times for 4.2 s, which is 6% of the time, and the new site 249 times for 3.2 s. The median pause is 12 ms, and a remark takes 18.
+  Twice the steady p99 is 13 ms, so any step that meets a pause misses it. The p90 rises from 4 to 10 ms. The nodes have 1 GB of heap. Next: less allocation and fewer survivors per fork, and a run with ZGC.
+- **The duration is the pacer's answer to those pauses.** It lowers the rate while the commits' p99 is over twice its steady value, which held in 12 to 63% of the old site's windows. Without that rule the run meets the 60 s, and the old site's p99 is 6 ms higher.
+  The rule stays, because that is one run on one size of node, and the pacer of old backlogs shares it. Next: three pairs of runs, also on nodes of two cores.
+- **The workers.** Each fork costs a workflow task, so the scenario's 64 pollers must complete 3,400 per second.
 - **The old site's warm-up** no longer starts during its catch-up. Local clusters have no warm-up, so the gain is not measured.

@@ -11,4 +11,4 @@
 - **Cost.** Two new calls between sites, which earlier releases answer with `UNIMPLEMENTED`; the wait is then as before. The source reads its tail twice. The index takes 8 bytes per outcome, and at most 2 MiB per partition.
   No stored format changes.
 - **Why it was missed.** `stranded-storm` had its live traffic in other namespaces. A tail of the simulator's random runs fits in one or two segments, and no invariant bounds a latency.
-- **Still open.** Some live calls are refused, and the reconciliation takes longer than before.
+- **Afterwards.** Live calls were still [refused](reinjection-queues-ahead-of-live-tasks.md).
