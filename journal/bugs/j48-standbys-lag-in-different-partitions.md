@@ -22,4 +22,4 @@ A partition whose lag has reached half of the limit at every standby now has pri
 | Also at half of the limit | 6.1; 6.0; **7.5** |
 
 **Open.** The lag no longer grows, but it passes the limit of 5 s for seconds, and one of those three runs failed the scenario's bound of 7 s. The limit and the priority consider only a partition's best standby,
-and the scenario needs one standby that is within the bound in all partitions. The next step is to hold tasks by the site's lag at each standby, which partitions do not know.
+and the scenario needs one standby that is within the bound in all partitions. The next step is to hold tasks by the site's lag at each standby, which partitions do not know. `ManyPartitionsLagLimitTest` is expected to fail.

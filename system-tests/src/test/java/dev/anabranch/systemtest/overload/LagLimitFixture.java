@@ -24,7 +24,6 @@ abstract class LagLimitFixture extends ThreeSiteFixture {
   static final int LINK_BYTES_PER_SECOND = 100_000;
   static final int SIGNAL_BYTES = 10_000;
   private static final int WORKFLOW_COUNT = 10;
-  private static final int TERMINATION_COUNT = 90;
 
   private final SplittableRandom random = new SplittableRandom(1);
   final List<Long> lagMillis = new ArrayList<>();
@@ -37,20 +36,22 @@ abstract class LagLimitFixture extends ThreeSiteFixture {
     setMaxLag(5_000);
   }
 
-  /** Overloads the links, and terminates a workflow each second. */
-  void sendSignalsAndTerminations() {
-    for (int index = 0; index < TERMINATION_COUNT; index++) {
+  /** Overloads the links, and terminates {@code countPerSecond} workflows each second. */
+  void sendSignalsAndTerminations(int seconds, int countPerSecond) {
+    for (int index = 0; index < seconds * countPerSecond; index++) {
       east.getClient().startWorkflow("stopped-" + index, AWAIT_RELEASE);
     }
     scenario.getNetwork().limitBandwidth(Route.matchSite("east"), LINK_BYTES_PER_SECOND);
-    for (int index = 0; index < TERMINATION_COUNT; index++) {
+    for (int index = 0; index < seconds * countPerSecond; index++) {
       east.getClient()
           .getChannel()
           .sendCall(
               WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
               scenario.getRequests().createTerminate("stopped-" + index),
               Duration.ofSeconds(10));
-      sendSignalsAtFiveTimesTheBandwidth(/* seconds= */ 1);
+      if ((index + 1) % countPerSecond == 0) {
+        sendSignalsAtFiveTimesTheBandwidth(/* seconds= */ 1);
+      }
     }
   }
 

@@ -34,7 +34,7 @@ final class LagLimitTest extends LagLimitFixture {
   /** Otherwise a failover must first copy an unbounded backlog from one standby to the other. */
   @Test
   void oneStandbyStaysWithinTheLimitInAllPartitionsBesideControlOperations() {
-    sendSignalsAndTerminations();
+    sendSignalsAndTerminations(/* seconds= */ 90, /* countPerSecond= */ 1);
 
     assertThat(Collections.max(lagMillis)).isBetween(1_000L, 5_000L);
   }

@@ -13,7 +13,7 @@ final class SharedLinkLagLimitTest extends LagLimitFixture {
 
   @Test
   void controlOperationsOfOtherPartitionsKeepNoPartitionAboveTheLimit() {
-    sendSignalsAndTerminations();
+    sendSignalsAndTerminations(/* seconds= */ 90, /* countPerSecond= */ 1);
 
     assertThat(Collections.max(lagMillis)).isBetween(1_000L, 5_000L);
   }
