@@ -6,7 +6,9 @@
 - **Fix.** 42212338: `ReinjectionWindow` bounds the re-injected tasks that no worker has taken. Three runs at full size refused nothing, at a p99 of 32 to 36 ms.
   [live-steps-in-a-rollback.md](../live-steps-in-a-rollback.md#a-bound-in-place-of-the-rate) has the options and the measurements.
 - **Test.** `ReinjectionBacklogTest.reinjectionAddsNoBacklogWhileTheWorkerPauses`: 74 tasks precede a live one without the fix, and the bound is 48. Its other cases show that re-injection ends without a worker, and behind a backlog.
-- **Cost.** Re-injection is only as fast as the workers, and a slow task queue delays the partition's other re-injections. A queue without workers delays them once by 3 s.
+- **A regression of the fix,** which a tester (a model) found: the passes that waited for one slow queue took all 32 jobs of their partition, and another queue's signals arrived after a minute.
+  A pass no longer counts as a job once its queue's oldest has waited 1 s, and a write to its workflow ends its wait. `slowWorkerDelaysNeitherAnotherQueueNorAWorkflowInUse` fails without that.
+- **Cost.** A queue's re-injection is only as fast as its workers. Beyond 16,384 waiting passes in a partition, it delays other queues too.
 - **Wrong guess.** That a better control of the rate would do.
 - **Why it was missed.** The random runs fork a few workflows, and no invariant bounds a queue.
 

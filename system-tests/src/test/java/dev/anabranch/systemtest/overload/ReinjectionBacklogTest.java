@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each re-injected signal adds a workflow task, and the site adds them faster than its worker. */
 class ReinjectionBacklogTest extends ThreeSiteFixture {
+  private static final String OTHER_ID = "other-queue";
   private static final int WORKFLOW_COUNT = 600;
   private static final Duration TASK_DURATION = Duration.ofMillis(5);
 
@@ -26,11 +29,17 @@ class ReinjectionBacklogTest extends ThreeSiteFixture {
   void forkWorkflows() {
     workflowIds.forEach(id -> east.getClient().startWorkflow(id, AWAIT_RELEASE));
     runTasks(east, WORKFLOW_COUNT);
+    var start =
+        scenario.getRequests().createStart(OTHER_ID, Payloads.getDefaultInstance()).toBuilder();
+    start.getTaskQueueBuilder().setName("other");
+    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
     scenario.awaitReplication();
     east.holdReplication();
     workflowIds.forEach(id -> east.getClient().signalWorkflow(id, "stranded"));
+    east.getClient().signalWorkflow(OTHER_ID, "stranded");
     east.killNodes();
     central.getClient().failOverByForce();
+    central.getClient().signalWorkflow(OTHER_ID, "rival");
     workflowIds.forEach(id -> central.getClient().signalWorkflow(id, "rival"));
     runTasks(central, WORKFLOW_COUNT);
   }
@@ -70,6 +79,28 @@ class ReinjectionBacklogTest extends ThreeSiteFixture {
 
     assertThat(getStatus(central).getPendingInputCount()).isZero();
     assertThat(listRollbacks(central)).isNotEmpty();
+  }
+
+  @Test
+  void slowWorkerDelaysNeitherAnotherQueueNorAWorkflowInUse() {
+    scenario.healFaults();
+    for (int index = 0; index < 50; index++) {
+      runTask(central);
+      scenario.runFor(Duration.ofMillis(200));
+    }
+    central.getClient().signalWorkflow(workflowIds.getLast(), "live");
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(listSignals(OTHER_ID)).contains("stranded");
+    assertThat(listSignals(workflowIds.getLast())).contains("stranded");
+    assertThat(getStatus(central).getPendingInputCount()).isGreaterThan(WORKFLOW_COUNT / 2);
+  }
+
+  private List<String> listSignals(String workflowId) {
+    return central.getClient().getHistory(workflowId, "").stream()
+        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getSignalName())
+        .toList();
   }
 
   private void runTasks(SimulatedSite site, int taskCount) {

@@ -25,6 +25,7 @@ import java.util.function.Function;
 final class DirtyWorkflows {
   private static final int MAX_QUEUED_COUNT = 4096;
   private static final int MAX_RUNNING_COUNT = 32;
+  private static final int MAX_SUSPENDED_COUNT = 16_384;
   private static final int MAX_SHORT_QUEUE_COUNT = 128;
   private static final Duration MAX_QUEUE_WAIT = Duration.ofMillis(100);
   private static final int SCAN_PAGE_SIZE = 512;
@@ -39,6 +40,7 @@ final class DirtyWorkflows {
   private final Map<WorkflowKey, Boolean> runningKeys = new HashMap<>();
   private byte[] scanCursor = {};
   private CompletableFuture<Void> shortQueue = CompletableFuture.completedFuture(null);
+  private int suspendedCount;
   private boolean isScanRequested;
   private boolean isReading;
   private boolean isDispatchScheduled;
@@ -78,6 +80,13 @@ final class DirtyWorkflows {
     }
   }
 
+  /** Lets another job run until {@code resumption} completes, for which a running job waits. */
+  void suspendJob(CompletableFuture<Void> resumption) {
+    suspendedCount++;
+    Futures.handleOutcome(resumption, (_, _) -> suspendedCount--);
+    scheduleDispatch();
+  }
+
   /** Enqueues every workflow that has a row. */
   void scanDirtyFlags() {
     isScanRequested = true;
@@ -107,7 +116,8 @@ final class DirtyWorkflows {
 
   private void dispatchJobs() {
     isDispatchScheduled = false;
-    while (runningKeys.size() < MAX_RUNNING_COUNT && !queuedKeys.isEmpty()) {
+    while (runningKeys.size() < MAX_RUNNING_COUNT + Math.min(suspendedCount, MAX_SUSPENDED_COUNT)
+        && !queuedKeys.isEmpty()) {
       runJob(queuedKeys.removeFirst());
     }
     if (queuedKeys.size() <= MAX_SHORT_QUEUE_COUNT) {

@@ -59,9 +59,9 @@ final class Reconciler {
     this.session = store.getSession();
     this.pendingInputs = new PendingInputs(store);
     this.gauges = new BacklogGauges(store);
-    this.window = new ReinjectionWindow(store);
     this.dirtyWorkflows =
         new DirtyWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
+    this.window = new ReinjectionWindow(store, dirtyWorkflows);
     this.signalHolds = new SignalHolds(store, dirtyWorkflows::enqueueWorkflow);
   }
 

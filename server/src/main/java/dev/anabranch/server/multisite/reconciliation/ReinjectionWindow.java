@@ -13,13 +13,11 @@ import dev.anabranch.server.partition.context.StateChange;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,11 +45,15 @@ final class ReinjectionWindow {
 
   private static final int REUSE_DELAY_FACTOR = 8;
 
+  /** A shorter wait holds back the tail's stream, so that passes find its rows in the caches. */
+  private static final Duration SUSPENSION_DELAY = Duration.ofSeconds(1);
+
   private record QueueId(String namespaceId, String name) {}
 
   private record Waiter(WorkflowKey key, Slot slot, CompletableFuture<Void> permit) {}
 
   private final WorkflowStore store;
+  private final DirtyWorkflows jobs;
   private final EventLoop loop;
   private final NodeClock clock;
   private final int slotCount;
@@ -59,7 +61,8 @@ final class ReinjectionWindow {
   private final Set<QueueId> stalledQueues =
       Collections.newSetFromMap(BoundedMap.createLruMap(MAX_STALLED_QUEUE_COUNT));
 
-  ReinjectionWindow(WorkflowStore store) {
+  ReinjectionWindow(WorkflowStore store, DirtyWorkflows jobs) {
+    this.jobs = jobs;
     this.store = store;
     this.loop = store.getSession().getLoop();
     this.clock = store.getContext().getRuntime().getClock();
@@ -115,13 +118,14 @@ final class ReinjectionWindow {
   }
 
   private enum SlotState {
+    REQUESTED,
     PASS_RUNNING,
     TASK_WAITING,
     AWAITING_REUSE
   }
 
   private static final class Slot {
-    private SlotState state = SlotState.PASS_RUNNING;
+    private SlotState state = SlotState.REQUESTED;
     private long stateStartNanos;
 
     void setState(SlotState newState, long nowNanos) {
@@ -134,7 +138,7 @@ final class ReinjectionWindow {
   private final class QueueWindow {
     private final QueueId queue;
     private final SequencedMap<WorkflowKey, Slot> slotsByKey = new LinkedHashMap<>();
-    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private final SequencedMap<WorkflowKey, Waiter> waiters = new LinkedHashMap<>();
     private long lastStartNanos = clock.getMonotonicNanos();
     private int otherStartCount;
 
@@ -144,8 +148,17 @@ final class ReinjectionWindow {
 
     CompletableFuture<Void> runPass(WorkflowKey key, Supplier<CompletableFuture<Void>> pass) {
       Waiter waiter = new Waiter(key, new Slot(), new CompletableFuture<>());
-      waiters.add(waiter);
+      waiter.slot().setState(SlotState.REQUESTED, clock.getMonotonicNanos());
+      waiters.put(key, waiter);
       admitWaiters();
+      if (!waiter.permit().isDone()) {
+        // The passes of other queues must not wait for this one's workers.
+        long oldestWaitNanos =
+            clock.getMonotonicNanos() - waiters.firstEntry().getValue().slot().stateStartNanos;
+        loop.schedule(
+            Duration.ofNanos(Math.max(0, SUSPENSION_DELAY.toNanos() - oldestWaitNanos)),
+            () -> jobs.suspendJob(waiter.permit()));
+      }
       return waiter
           .permit()
           .thenCompose(_ -> pass.get())
@@ -161,6 +174,11 @@ final class ReinjectionWindow {
       long nowNanos = clock.getMonotonicNanos();
       if (isStart) {
         lastStartNanos = nowNanos;
+      }
+      Waiter waiter = waiters.remove(key);
+      if (waiter != null) {
+        // A step of a workflow in use can be waiting for its inputs.
+        loop.execute(() -> waiter.permit().complete(null));
       }
       Slot slot = slotsByKey.get(key);
       if (slot == null || slot.state == SlotState.AWAITING_REUSE) {
@@ -198,7 +216,7 @@ final class ReinjectionWindow {
     private void admitWaiters() {
       while (!waiters.isEmpty()
           && (slotsByKey.size() < slotCount || stalledQueues.contains(queue))) {
-        Waiter waiter = waiters.remove();
+        Waiter waiter = waiters.pollFirstEntry().getValue();
         waiter.slot().setState(SlotState.PASS_RUNNING, clock.getMonotonicNanos());
         slotsByKey.put(waiter.key(), waiter.slot());
         loop.schedule(STALL_TIMEOUT, () -> expireSlot(waiter.key(), waiter.slot()));
