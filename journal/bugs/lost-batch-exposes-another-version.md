@@ -19,7 +19,9 @@ Nothing in the store then says that the batch had the run, so the read returned 
   the local partition stores that transition, and every later activation began with it. A restore skips versions, so no other restore has the same ID. Otherwise the read fails with `DATA_LOSS`, and names the batch.
 - **Rejected.** Failing for all copies from before the last restore would hide years of runs. The batch's own last transition is not enough, because a batch can also have a stranded close that the backup lacks. It is used for batches of 0.4.0.
 - **Tests.** `ArchiveLossTest.lossOfABatchAndItsShardDoesNotExposeTheVersionFromBeforeARestore` failed before. `lossOfALaterBatchAndItsShardLeavesTheOtherRunsReadableAfterFailovers` is its control.
-- **Cost.** About 45 bytes per run in the manifest, which earlier releases ignore. After such a loss, one call within the site per read, and a run whose close was stranded is unreadable.
+- **Cost.** About 45 bytes per run in the manifest, which earlier releases ignore. After such a loss, one call within the site per read, and a run whose close was stranded before a restore, a declaration or a retirement is unreadable.
+- **A regression.** At first every stranded close was unreadable then. Seed 7200557 showed it, with a truncated batch that had no run; the run itself was intact. Only a loss can roll back an archived close, so a stored
+  one of a later version is now served. `lossOfALaterBatchAndItsShardLeavesAStrandedCloseReadable` failed before.
 
 ## The number of a lost batch was used again
 

@@ -251,6 +251,25 @@ class ArchiveLossTest extends ArchiveFixture {
   }
 
   @Test
+  void lossOfALaterBatchAndItsShardLeavesAStrandedCloseReadable() {
+    setArchive(URL);
+    String runId = startReplicated();
+    east.holdReplication();
+    east.startWorker();
+    east.getClient().awaitResult(WORKFLOW_ID);
+    west.getClient().failOverByForce();
+    healAndReplicate();
+    scenario.runFor(ROUNDS.multipliedBy(2));
+    closeRun(west, "other");
+    scenario.runFor(ROUNDS);
+    awaitExpiry();
+
+    removeBatchAndShard(1);
+
+    assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+  }
+
+  @Test
   void numberOfALostBatchThatOnlyADeadSiteKnowsIsNotUsedAgain() {
     setArchive(URL);
     scenario.runFor(ROUNDS);

@@ -24,6 +24,7 @@ import dev.anabranch.server.archive.BatchLog;
 import dev.anabranch.server.archive.Manifest;
 import dev.anabranch.server.archive.PartitionArchive;
 import dev.anabranch.server.multisite.replication.ReplicationControl;
+import dev.anabranch.server.namespace.LossVersions;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.objectstore.ByteSources;
 import dev.anabranch.server.partition.store.WorkflowKey;
@@ -236,7 +237,14 @@ final class ArchiveReader {
     if (!copies.isAmbiguous()) {
       return completedFuture(copies.findNewestCopy());
     }
-    return fetchStatus(archive).thenApply(status -> Optional.of(copies.selectCopy(status)));
+    NamespaceRecord namespace = directory.findById(archive.getAddress().namespaceId());
+    // The retirement of a site whose standby was behind can roll back any version.
+    long lossVersion =
+        namespace == null || namespace.getRetiredSitesCount() > 0
+            ? Long.MAX_VALUE
+            : LossVersions.getLatest(namespace);
+    return fetchStatus(archive)
+        .thenApply(status -> Optional.of(copies.selectCopy(status, lossVersion)));
   }
 
   /** Returns the logs and activations of the partition of {@code archive} at this site. */

@@ -103,7 +103,7 @@ final class FeedCorrection {
               .findNewestCopy()
               .flatMap(
                   newest ->
-                      Optional.of(copies.selectCopy(status))
+                      Optional.of(copies.selectCopy(status, lossVersion))
                           .filter(selected -> !selected.hasSameClose(newest)));
       current.ifPresent(copy -> log.scanRun(copy.batch(), copy.run()));
       return current;

@@ -80,8 +80,11 @@ record RunCopies(
     return locations.stream().findFirst();
   }
 
-  /** Throws if a damaged batch can have a better copy. {@code status} must have its activations. */
-  Location selectCopy(PartitionStatus status) {
+  /**
+   * Throws if a damaged batch can have a better copy. {@code status} must have its activations. An
+   * archived close can have rolled back only if its version is below {@code lossVersion}.
+   */
+  Location selectCopy(PartitionStatus status, long lossVersion) {
     Location selected = locations.getFirst();
     for (Location location : locations) {
       if (getMembership(status, location).compareTo(getMembership(status, selected)) > 0) {
@@ -89,7 +92,11 @@ record RunCopies(
       }
     }
     Membership membership = getMembership(status, selected);
-    if (laterDamage != null && membership != Membership.FINAL) {
+    boolean isCurrent =
+        membership == Membership.FINAL
+            || (membership == Membership.IN_LAG_WINDOW
+                && selected.getCloseId().getFailoverVersion() >= lossVersion);
+    if (laterDamage != null && !isCurrent) {
       throw laterDamage;
     }
     if (earlierDamage != null && membership == Membership.ABSENT) {
