@@ -10,6 +10,7 @@ One 32-core machine cannot answer that. It saturates at 3 x 10 nodes and 1,000 s
 is part of the question, so the smallest cluster has 90 servers. A rehearsal on 3 x 3 equal machines gives the comparison.
 
 A later run on one site, after the changes that this table led to, is in [packets-per-step.md](packets-per-step.md#where-the-time-goes).
+[full-size-run-0.5.0.md](full-size-run-0.5.0.md) repeats the whole table, with the failover and the rollback.
 
 ## The run
 
