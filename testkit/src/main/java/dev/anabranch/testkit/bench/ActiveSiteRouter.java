@@ -18,6 +18,7 @@ import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -160,8 +161,10 @@ final class ActiveSiteRouter implements ClientInterceptor, AutoCloseable {
           new SimpleForwardingClientCallListener<>(listener) {
             @Override
             public void onClose(Status status, Metadata trailers) {
+              // gRPC reports a write to a connection that has just closed as UNKNOWN.
               if (status.getCode() != Status.Code.FAILED_PRECONDITION
-                  && status.getCode() != Status.Code.UNAVAILABLE) {
+                  && status.getCode() != Status.Code.UNAVAILABLE
+                  && !(status.getCause() instanceof ClosedChannelException)) {
                 super.onClose(status, trailers);
                 return;
               }
