@@ -41,8 +41,7 @@ The numbers differ from those of [the earlier list](bugs/remaining-contradiction
 
 ## A wait by workflow ID
 
-In the simulator, a second run's start was stranded, and the new site had the first, closed run. A wait without a run ID returned the first run's result at once, and one for the second run got `UNAVAILABLE`.
-The manual now states that. Refusing the first wait would refuse every read of a result by workflow ID while the old site is down. It would not help Go clients, which take the run from a description.
+If the site has only an earlier, closed run, the wait returns that run's result. The manual states it, and it is [an open bug](bugs/wait-gets-an-earlier-result.md).
 
 ## Procedures
 

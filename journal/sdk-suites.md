@@ -38,6 +38,12 @@ The enrollment stays, because [default workers are over twice as fast with it](s
 The hang of the earlier Python run did not recur. The 20 cases with `nexus` in their names in the two added files end within 2 s: 16 get `UNIMPLEMENTED`, and 4 pass.
 No test failed only in a parallel run.
 
+### Go workers in a multi-site namespace
+
+In [the second audit](audit.md), Go workers fell far behind at 60 operations per second. Three sites of one node, 40 to 150 ms apart with 1% loss, now ran two default Go workers with multi-site durability and forwarding.
+Without faults they kept up: 64 steps/s, a p99 of 134 ms, and 274 right results. A run with two failovers and a paused site is inconclusive. A client's call exceeded its deadline around the forced failover, which ends
+that program, while the machine had a load of 168 on 32 cores. It was not repeated, so the audit's cause is still not established.
+
 ### To repeat the runs
 
 - Run pytest with `--assert=plain --tb=line`, and let Python write bytecode. Otherwise the sandbox compiles the test module for each workflow, and pytest can crash on Python 3.11.7 while it prints a traceback.

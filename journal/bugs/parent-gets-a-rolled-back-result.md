@@ -10,7 +10,8 @@
 - **Test.** `RolledBackChildResultTest`. Its first case failed before the fix, and two delayed tails failed with the first attempt. The tester's run was not repeated.
 - **Cost.** One more message for each such result. `rollback list` shows it as `refused`. No record or field is new.
 - **Remains.** If only the child's close rolls back, the parent's winning branch already has the result, and its code has run. Each workflow ID chooses its branch alone, and the last site must write before it knows either tail.
-  No fix was tried: it would have to roll back a parent that nothing has forked, and every workflow that it has affected. `parentHasNoResultOfAChildWhoseCloseHasRolledBack` is an expected failure.
+  The two can then agree in two ways. Discarding the child's new branch undoes what the last site has acknowledged, such as a termination. Discarding the parent's tail
+  undoes its later steps and messages, and so those of every workflow that it has affected. The second is conceivable, and was not tried. `parentHasNoResultOfAChildWhoseCloseHasRolledBack` is an expected failure.
   [The manual](../../docs/messages.md#after-a-loss-of-confirmed-history) lists this among the costs of such a loss.
 - **Why the simulator and `check` missed it.** No invariant compares a parent's result with its child's after a loss.
 
