@@ -105,5 +105,7 @@ After the second run, with the checker paused, `rollback list` printed its first
   Twice the steady p99 is 13 ms, so any step that meets a pause misses it. The p90 rises from 4 to 10 ms. The nodes have 1 GB of heap. Next: less allocation and fewer survivors per fork, and a run with ZGC.
 - **The duration is the pacer's answer to those pauses.** It lowers the rate while the commits' p99 is over twice its steady value, which held in 12 to 63% of the old site's windows. Without that rule the run meets the 60 s, and the old site's p99 is 6 ms higher.
   The rule stays, because that is one run on one size of node, and the pacer of old backlogs shares it. Next: three pairs of runs, also on nodes of two cores.
+- **Refusals on saturated cores.** With all three sites and the checker on six cores of an overloaded machine, c93a38f0 refused 8 attempts at `--scale 0.05`, and 39 at `--scale 0.1`, all of those in the first 5 s. An earlier run there, on a quieter machine, refused none.
+  The third site then catches up unpaced on the same cores. The commits after 5e051a89 did not run at full size.
 - **The workers.** Each fork costs a workflow task, so the scenario's 64 pollers must complete 3,400 per second.
 - **The old site's warm-up** no longer starts during its catch-up. Local clusters have no warm-up, so the gain is not measured.

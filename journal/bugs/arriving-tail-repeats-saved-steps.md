@@ -14,4 +14,5 @@
 - **Test.** `WinningTailTest`. Its cases fail without their fixes, except `taskOfAWinningTailIsDispatchedOnceNothingMoreCanArrive`, which bounds the wait. The tester's script passes in both variants.
 - **Cost.** A task of a winning tail waits for one call to the old site and at least 100 ms, and a deadline for 1 s. If the old site dies again, they wait 30 s from its last entry, or from a change of leader before its detachment.
   After that the workflow continues from the part that has arrived, as after any failover. With an old site of 0.4.0, they wait for the partition's whole tail.
+- **Not examined.** Whether fetched inputs stay pending at a site that becomes a standby, if the old site is then retired.
 - **Why it was missed.** `stranded-storm` and the earlier cases fork every workflow before its tail arrives. A tail of the random runs arrives in one or two segments, so they still have no invariant for this.
