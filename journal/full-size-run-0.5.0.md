@@ -153,7 +153,7 @@ Of the repeats, 16 followed a timeout after the node's kill, and 188 a timeout a
 
 ## What it found
 
-Each was seen in this one run, and was not reproduced on a smaller deployment.
+Each was seen in this one run, and was not reproduced on a smaller deployment. Finds [1](bugs/few-leaders-cancel-the-warm-up.md), [3](bugs/burst-outwaits-its-attempts.md) and [4](bugs/healthy-standby-reads-unreachable.md) have later fixes, which have not run at this size.
 
 1. **A restarted node skipped its start-up warm-up, and stalled its partitions for 30 s.** It was ready after 14 s, had 27 leaders 6 s later, and then had 96% of the calls over 1 s.
    `Node.needsWarmUp` is false for a node that leads any partition, and this one led three in the second in which it became ready. I infer that it got them while its last replicas recovered.

@@ -401,3 +401,56 @@ One step of a 200-step workflow, with a 256-byte input and result, on release 0.
 | State between steps | 520 bytes |
 
 A [simulator](../docs/internals/simulator.md) seed of that release takes about 0.7 s of CPU on such a guest.
+
+## Separate machines, before release 0.4.0
+
+One run of commit f8a3a581, which lacks that release's last changes to the request path and the store. Three sites have 30 nodes each, on AMD EPYC guests of 4 cores, or 3 at the third site.
+They are 40, 95 and 150 ms apart, with 1% loss each way and packets of up to 60,000 bytes. Twelve load generators of 8 cores are near all sites.
+
+- **The run was disturbed.** Other guests took 10% of the active site's CPU time, and up to 60% of single nodes, so three to six nodes were [evicted](../docs/slow-nodes.md) at any time. Processor speeds differ by a factor of two.
+- The guests' network runs in user space, on about one core of each. A round trip inside a site took 3.1 ms.
+- Of 30.2 million open workflows, **2 million have 150 events on average and get all signals**. The others have five events.
+- Each site has 40,000 workers with a connection each, and 512 partitions. A node has a store of 6.5 GiB, and 3 GiB of memory including its page cache, with `-Xmx1280m`,
+  a `store-memory` of 384 MiB and a `workflow-cache-size` of 32 MiB. The disk cache was empty at first.
+
+The load is `cold`, from `ScaleLoad` of commit 548eaa0f, which follows the active site. [The journal](scale.md#cold-state-at-full-scale) has the procedure.
+
+| 10,000 steps/s and 334 starts/s for 15 minutes | Result | Target |
+| --- | --- | --- |
+| Steps/s | 10,001. Of 9 million calls, 467 were refused | 10,000: met |
+| Step latency p50; p99 | 37; 285 ms, or 266 less six round trips. The p99 of a minute was 156 to 585 ms | 50 ms: **missed** |
+| Replication lag p99 to the nearer site; the farther one | 0.54; 0.82 s | 1 s: met |
+| Workflow loads per step; tasks that miss the worker's cache | 0.86; 50% | |
+| CPU per step at the active site; at a standby | 3.7; 1.8 to 2.0 ms | |
+| KB written per step and replica | 21 | 14: **missed** |
+
+A later run with 1 million long histories had a p50 of 31 ms and a p99 of 177, and reached 29,200 steps/s. [The journal](where-the-time-goes.md) divides its time by phase and by machine.
+
+### Faults at that load
+
+| Fault | Result | Target |
+| --- | --- | --- |
+| A node is killed | No call failed, and the longest took 0.7 s. The longest step took 1.1 s, except for four that waited for a timeout of 10 or 30 s | 3 s: met, at 40% of the highest rate |
+| Replication is held for 20 s, and the active site is killed | The first step was saved elsewhere after 7.5 s. Until 20 s after the kill, 45,000 signals were refused | 10 s: met |
+| From 20 to 60 s after that kill | 9,776 steps/s, with a p99 of 519 ms, and 806 in the worst 10 s. The other 2% of the signals waited for [stranded starts](../docs/control-operations.md#unknown-workflows) | The full rate at twice the p99: **narrowly missed** |
+| The site is started again, with 2.05 million stranded events | Reconciled 55 to 65 s after the start of its processes | 60 s: borderline |
+| Step latency meanwhile | p50 224 ms. The p99 was 1.2 s at first, and then 10 to 20 s, without signals that were retried. 3% of the calls were refused | Twice the p99: **missed** |
+
+`anabranch check --scenario external` passed in a second namespace during these faults. All 2.56 million signalled workflows were completed, with right results.
+75,663 steps ran twice, and `anabranch rollback steps` listed each of them, in 4 minutes under load.
+
+### Highest rate
+
+Each rate ran for about a minute; on 30 nodes, at the second site after the failover. Three nodes had a tenth of the workflows and workers, and 51 partitions.
+
+| Nodes per site | Steps/s | p50; p99, ms | Refused | Active-site CPU per step, ms |
+| --- | --- | --- | --- | --- |
+| 30 | 15,000 | 53; 224 | None | 2.9 |
+| 30 | 20,000 | 93; 540 | 0.06% | 2.4 |
+| 30 | 24,600 of 25,000 | 169; 985 | 1.6% | 2.1 |
+| 3 | 1,000 | 17 to 25; 49 to 207 | None | 3.8 |
+| 3 | 4,000 | 47; 176 | None | 1.5 |
+| 3 | 5,000 | 89; 479 | 0.3% | 1.35 |
+
+No higher rate was tried. The goal of 45,000 steps/s is **missed**. Per core, 30 nodes reach half of the rate of three, against a target of 70%: **missed**.
+The limit is the CPU of the slowest machines. At 25,000 steps/s, the mean node used 1.7 cores, its network and kernel 1.1, and other guests 0.4.

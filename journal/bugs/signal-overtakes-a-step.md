@@ -25,6 +25,10 @@
 
 ## Open
 
+- **A result can get a task without the signal that shared its task.** A third tester (a model) found it: a parallel leg charged 12 of 12 canceled shipments. The result arrives ahead of the signal and is salvaged at once.
+  If a worker polls meanwhile, the code without holds is wrong too, in 11 of 12. If the worker comes later, that code was right, so this part is a **regression**. The holds stay, because without them 49 of 51 ordinary shapes hung.
+  `SignalOrderTest.signalJoinsTheTaskOfAResultThatIsAlreadySalvaged` is the expected failure. No fix was coded: a salvaged step leaves the lost steps, so the hold cannot tell which outcomes the waiting task has.
+  The next step is to fetch a workflow's inputs with its first outcome, and to salvage nothing beyond a signal that is yet to arrive. That would cover the polling worker too.
 - The signal shares a task with the last result even if a task of the losing branch had seen that result alone. Code that clears its flag after the step loses the signal, as it can with a slow worker.
   A pending input does not say which task preceded it. The next step is to read that from the losing branch. `SignalOrderTest.signalFollowsTheTaskThatHadSeenTheLastResult` is the expected failure.
 - The steps of a run that the losing branch began by continue-as-new were not salvaged in the tester's script, so they do not hold a signal.

@@ -4,6 +4,7 @@ import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.LocalReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaHost;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Membership;
 import dev.anabranch.cluster.membership.MembershipOptions;
@@ -56,6 +57,7 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.context.PartitionOptions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -281,14 +283,24 @@ public final class Node implements AutoCloseable {
 
   /**
    * Returns whether this node, which is starting, should compile its request path before it serves.
-   * One that leads a partition has the real load already, as after a restart of its whole site.
+   * One with half of its share of leaders has the real load already, as after a restart of its
+   * whole site.
    */
   public boolean needsWarmUp() {
     NodeId localNode = membership.getTopology().getLocalNode();
     return membership.getPeerCallsPerSecond() >= StartupWarmUp.MIN_PEER_CALLS_PER_SECOND
-        && replicaHost.getStatuses().stream()
-            .filter(status -> status.group().kind() == GroupKind.PARTITION)
-            .noneMatch(status -> localNode.equals(status.leader()));
+        && !hasHalfOfItsLeaders(localNode, replicaHost.getStatuses());
+  }
+
+  static boolean hasHalfOfItsLeaders(NodeId node, Collection<ReplicaStatus> statuses) {
+    List<ReplicaStatus> partitions =
+        statuses.stream().filter(status -> status.group().kind() == GroupKind.PARTITION).toList();
+    int ledReplicaCount =
+        partitions.stream()
+            .filter(status -> node.equals(status.leader()))
+            .mapToInt(status -> status.voters().size())
+            .sum();
+    return ledReplicaCount > 0 && 2 * ledReplicaCount >= partitions.size();
   }
 
   /** Makes {@code listener}, which is serving, follow {@link #isReady}. */

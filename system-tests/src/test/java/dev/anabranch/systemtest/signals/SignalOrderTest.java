@@ -4,9 +4,11 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDU
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_TIMER_FIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.client.TextPayloads;
+import dev.anabranch.simulator.environment.Route;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.StrandedTailFixture;
@@ -19,6 +21,7 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -256,6 +259,46 @@ class SignalOrderTest extends StrandedTailFixture {
     completeTask(central, firstTask, createStep(1));
 
     assertThat(listNewEvents(nextTask)).containsExactly(RESULT);
+  }
+
+  /** The result arrives one transition ahead of the signal, and is salvaged at once. */
+  @Test
+  @ExpectedToFail(
+      value = "A result that shared a task with a signal gets a task without it",
+      withExceptions = AssertionError.class)
+  void signalJoinsTheTaskOfAResultThatIsAlreadySalvaged() {
+    sendSignal(east, "invoice");
+    runTask(east, createStep(1), createStep(2));
+    var booking = startCharge(east);
+    completeCharge(east, startCharge(east));
+    runTask(east, createStep(3));
+    completeCharge(east, booking);
+    var cancel = scenario.getRequests().createSignal(WORKFLOW_ID, "cancel").toBuilder();
+    byte[] data = new byte[300_000];
+    new Random(1).nextBytes(data);
+    cancel.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(data));
+    east.getClient().sendSignal(cancel.build());
+    completeCharge(east, startCharge(east));
+    east.killNodes();
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    runTask(central, createStep(1), createStep(2));
+
+    scenario.getNetwork().healAll();
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario
+        .getNetwork()
+        .limitBandwidth(Route.matchReplication().and(Route.matchSite("east")), 100_000);
+    east.startNodes();
+    central
+        .getClient()
+        .pollUntil(
+            "the signal's arrival",
+            () -> listRollbacks(central),
+            records -> records.toString().contains("cancel"));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(getStepResults(central)).hasSize(getSignals(central).contains("cancel") ? 2 : 1);
   }
 
   /** A winner that awaits the signal for 3 s sends the same commands, and must get it at once. */
