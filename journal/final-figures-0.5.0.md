@@ -76,4 +76,12 @@ The virtual cores waited 2.1 and 1.1 s for the host, and 33 and 1.3 s under 0.4.
 | `fanout` | 16,480, 16,868; 288, 286 | 14,914, 16,411; 298, 288 |
 | `long-history` | 8,631, 10,361; 544, 446 | 7,959, 8,590; 507, 474 |
 
-**`signals` was 16% slower in the undisturbed pair**, and 12% faster in the other. Both releases refused 290 to 660 calls per second in it. Two pairs do not show whether it has become slower.
+**`signals` was 16% slower in the undisturbed pair**, and 12% faster in the other. Both releases refused 290 to 660 calls per second in it. **Three later pairs show no regression.**
+They compared a build just after ef6a37e1 with 0f843d5b under one generator, with `--cores 6 --pollers 256 --concurrency 512`, a warm-up of 30 s and two closed-loop phases of 10 s.
+
+| `signals`, the mean of both phases | 0.5.0 | 0.4.0 |
+| --- | --- | --- |
+| Steps/s | 6,418; 7,026; 7,462 | 5,325; 6,444; 6,884 |
+| Active-site µs per step | 777; 755; 720 | 947; 828; 768 |
+| Refused calls per second | 280; 296; 418 | 420; 400; 504 |
+| Wait for the host, s | 134; 2.2; 1.0 | 102; 12; 1.1 |

@@ -261,3 +261,28 @@ Three observations from the run on 3 x 10 machines were read in the code, and no
 
 `node-faults --fault kill,pause --load 20` was repeated twice to explain a write of 7.8 s, at a load average of about 150. Commits took over a second before any fault, so its writes of 16 and 17 s show nothing.
 The second run did not finish. It killed a node about a second after a paused one had resumed, which was probably still excluded, and then waited for that site without restarting the node.
+
+## What the falls are
+
+`check --scenario overload --load 5` on an otherwise idle 32-vCPU guest, with the active nodes pinned, and their threads' CPU time sampled every 10 s. One run each. **The lowest 10 s miss 80% in all but one.**
+
+| Variant; cores per node; length | Data | Peak steps/s | Mean, lowest 10 s | Normal after | Wait for the host, s |
+| --- | --- | --- | --- | --- | --- |
+| `plain`; 1; 5 min | 27 nodes on one disk | 3,887 | 71%, 50% | 30 s | 155 for these three, side by side |
+| `slow-disk`; 1; 5 min | The same | 2,742 | 57%, 24% | 4 s, from a baseline p99 of 848 ms | |
+| `after-failover`; 1; 4 min | The same | 3,752 | 64%, 32% | 18 s | |
+| `plain`; 1; 4 min | In memory | 4,128 | 89%, 78% | 7 s | 147 for these four, side by side |
+| `slow-disk`; 1; 4 min | In memory | 3,115 | 90%, 79% | 5 s | |
+| `plain`, with another pacer | In memory | 4,273 | 85%, 76% | 6 s | |
+| `slow-disk`, with another pacer | In memory | 3,207 | 89%, 82% | 4 s | |
+| `after-failover`; 2; 2 min | In memory | 9,903 | 82%, 49% | 7 s | 5 |
+| `plain`; 2; 10 min, with the default `store-memory` | In memory | 11,354 | 83%, 68% | 5 s | 356 |
+
+- **The deep falls came with the shared disk.** In them the nodes were idle for up to 70% of the time, and they recurred every 35 s in all three clusters, whatever their rate. In memory they are gone.
+  Which stall of that disk caused them is not known: 27 writers that only overwrote 325 MB/s met none.
+- **After a failover**, the first 10 s had 49% and the next 66%. All later ones had 81% or more. The compiler then took 16% of a core, and the standbys' warm-up had done only 60% of its steps. Neither was isolated as the cause.
+- **Compactions** take up to 28% of a node's one core. The other pacer followed the rate of flushes, and began to double at 20 files. It gained nothing beyond the noise, and let level 0 reach 27 files, so it was dropped.
+- **Ten minutes** had 22 of 60 intervals below 80%, and they did not follow the compactions. The host took far more than in other runs, but when was not recorded.
+- A node was evicted for its CPU in the third and the fifth run. No lease expired in the runs that finished. The fourth, sixth, seventh and last were stopped at a time limit before their final checks and the search of their logs.
+
+The next step is a run on machines with disks of their own, which records the stolen time of each interval.
