@@ -12,7 +12,7 @@ A developer, a model, went through these rows. Each run was made once, unless a 
 | K53, J53, one workload slows others | **Open**, without a test. Beside a backlog, signal p99 rose from 8.5 to 18.4 ms, busy. On two idle cores per node, a step p99 of 6 ms became 8, 11 and 20 ms beside the three interferences, and 10,000 signals took 1.7 and 2.0 s |
 | J62, seconds of signal latency beside a backlog | **Not reproduced** in that run of `backlog --nodes 1 --scale 0.1 --load 5` |
 | J63, a decline under overload | **Not reproduced.** Ten minutes at three times the saturation load ended at 9,956 steps/s, and began at 8,958 |
-| J51, evictions of healthy nodes | **Open**, without a test. Two of five finished overload runs with one core per node evicted one for its CPU, on a disturbed host. `resize`, idle, evicted none |
+| J51, evictions of healthy nodes | **Open**, without a test. Two of four finished overload runs with one core per node evicted one for its CPU, on a disturbed host. `resize`, idle, evicted none |
 | J27, compaction debt | **Not tried** at 10 GiB. [Level 0 now stays lower](level-0-refuses-calls-at-saturation.md) |
 | K50, J41, evictions keep the wrong nodes out | **Fixed** earlier by 5c88f075, and not run again |
 | J55, `rollback steps` is slow | **Fixed** earlier ([its file](record-8-rollback-list-rereads-histories.md)), and not run again |
