@@ -16,7 +16,6 @@ import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.ChildStart;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -112,32 +111,6 @@ public final class ChildResults {
     return true;
   }
 
-  /**
-   * Asks the child for its result, because {@code result} can be from a branch of the child that
-   * has lost. The parent uses {@code result} only if the child no longer exists.
-   */
-  public static void requestResult(Decision decision, HistoryEvent result, InputReceipt receipt) {
-    PendingChild child = findChild(decision, receipt.getChildMessageId());
-    if (child == null) {
-      return;
-    }
-    if (child.getRunId().isEmpty()) {
-      EventBuffer.addEvent(decision, createStartedEvent(decision, child));
-      WorkflowTaskScheduler.notifyWorkflow(decision);
-    }
-    HistoryEvent.Builder initiated =
-        HistoryEvent.newBuilder().setEventId(child.getInitiatedEventId());
-    initiated
-        .getStartChildWorkflowExecutionInitiatedEventAttributesBuilder()
-        .setWorkflowId(child.getWorkflowId())
-        .setWorkflowType(getType(child));
-    ChildCommandHandler.enqueueStart(
-        decision,
-        child.getMessageId(),
-        initiated.build(),
-        ChildStart.newBuilder().setAdoptOnly(true).setRecordedResultEvent(result));
-  }
-
   /** Returns whether {@code record} holds a result that a child has sent, awaited or not. */
   public static boolean isResultRecord(TransitionRecord record) {
     String startId = record.getInput().getChildMessageId();
@@ -147,8 +120,7 @@ public final class ChildResults {
         && !isLostChildReceipt(record.getInput());
   }
 
-  /** Returns whether {@code receipt} reports that the start of a child has rolled back. */
-  public static boolean isLostChildReceipt(InputReceipt receipt) {
+  private static boolean isLostChildReceipt(InputReceipt receipt) {
     String messageId = MessageIds.forLostChild(receipt.getChildMessageId());
     return receipt.getInputId().equals(InputIds.forMessage(messageId));
   }

@@ -171,8 +171,7 @@ public final class ReinjectionHandler {
           ? INPUT_DISPOSITION_DELIVERED
           : recordUndelivered(decision, input, INPUT_DISPOSITION_LATE);
     }
-    return RolledBackMessages.reinjectMessage(
-            decision, input, copyReceipt(input), originVersion < lossVersion)
+    return RolledBackMessages.reinjectMessage(decision, input, copyReceipt(input))
         ? INPUT_DISPOSITION_DELIVERED
         : recordUndelivered(decision, input, INPUT_DISPOSITION_REFUSED);
   }

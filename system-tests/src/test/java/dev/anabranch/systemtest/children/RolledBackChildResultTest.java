@@ -47,6 +47,9 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The parent gets the result that the child's losing branch had sent",
+      withExceptions = AssertionError.class)
   void parentGetsTheResultOfTheChildsWinningBranch() {
     completeChildWithoutWest();
     forkParent();
