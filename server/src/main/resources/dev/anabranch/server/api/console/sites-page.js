@@ -18,7 +18,12 @@ export const sitesPage = {
   refreshes: true,
   async render(view) {
     const monitors = monitorsByView.get(view) ?? (await createMonitors(view));
-    const reports = await Promise.all(monitors.map((monitor) => monitor.readReport()));
+    const ownReports = await Promise.all(monitors.map((monitor) => monitor.readReport()));
+    // Each monitor probes the serving node itself, and one can notice its silence a refresh earlier.
+    const unknownReport = ownReports.find((report) => report.unknownReason);
+    const reports = ownReports.map((report) =>
+      unknownReport ? { ...unknownReport, site: report.site } : report,
+    );
     const record = findNewestRecord(reports);
     if (record) {
       updateMonitors(view, record.sites);
