@@ -14,6 +14,7 @@
 
 - **Options:** holding new starts during the wait is uniform, but lets replication lag stop the intake. Applying every request to the new chain is wrong with `--unknown-workflow-timeout`:
   a later site then refuses the retry of an update, and the stranded attempt wins.
-- **Test:** `MovingTargetTest`.
+- **Test:** `MovingTargetTest` sends 17 kinds of request to workflows that step, continue as new or restart within a round trip. Each ends within three round trips.
+  A reset of a workflow that continues as new takes four, because its first read is outdated and it takes one further attempt.
 - **Cost:** none. Those requests had got `UNAVAILABLE`.
 - **Why the simulator missed it:** it bounds no request's duration, and its runs last longer than a round trip.

@@ -1,5 +1,13 @@
 package dev.anabranch.systemtest.control;
 
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsRequest;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.ResetActivityRequest;
+import io.temporal.api.workflowservice.v1.UnpauseActivityRequest;
+import io.temporal.api.workflowservice.v1.PauseActivityRequest;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.common.v1.WorkflowExecution;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING;
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,7 +56,24 @@ class MovingTargetTest extends PaymentFixture {
     CANCEL,
     TERMINATE,
     DELETE,
-    UPDATE
+    UPDATE,
+    SIGNAL,
+    PAUSE,
+    UNPAUSE,
+    RESET,
+    QUERY,
+    READ_HISTORY,
+    OVERRIDE,
+    CHANGE_ACTIVITY_OPTIONS,
+    PAUSE_ACTIVITY,
+    UNPAUSE_ACTIVITY,
+    RESET_ACTIVITY
+  }
+
+  enum Movement {
+    STEP,
+    CONTINUE_AS_NEW,
+    RESTART
   }
 
   @BeforeEach
@@ -57,21 +82,39 @@ class MovingTargetTest extends PaymentFixture {
     scenario.getNetwork().setRoundTrip("east", "west", ROUND_TRIP);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void operationTakesTwoRoundTripsWhileSignalsRestartItsWorkflowId(Operation operation) {
-    east.startWorker();
-    restartWorkflow(ROUND_TRIP);
+  @CartesianTest
+  void operationTakesFewRoundTripsWhileItsWorkflowMoves(
+      @CartesianTest.Enum Operation operation, @CartesianTest.Enum Movement movement) {
+    east.startWorker(WorkerOptions.CORE);
+    if (movement != Movement.RESTART) {
+      List<Step> cycle =
+          List.of(
+              Step.runActivity(),
+              movement == Movement.STEP ? SHORT_SLEEP : new Step.ContinueAsNew());
+      east.getClient()
+          .startWorkflow(
+              WORKFLOW_ID,
+              Collections.nCopies(100, cycle).stream().flatMap(List::stream).toArray(Step[]::new));
+    }
+    moveWorkflow(movement, ROUND_TRIP);
 
     CompletableFuture<Code> code = sendOperation(operation);
-    restartWorkflow(ROUND_TRIP.multipliedBy(3));
+    // A reset whose first read is outdated takes one further attempt.
+    moveWorkflow(movement, ROUND_TRIP.multipliedBy(operation == Operation.RESET ? 4 : 3));
 
     assertThat(code).isDone();
     assertThat(code.join())
         .isIn(
             switch (operation) {
-              case REPLACE, UPDATE_WITH_START, CANCEL, DELETE -> List.of(Code.OK);
-              case TERMINATE, UPDATE -> List.of(Code.OK, Code.NOT_FOUND);
+              case REPLACE, UPDATE_WITH_START, CANCEL, DELETE, RESET, QUERY, READ_HISTORY ->
+                  List.of(Code.OK);
+              case TERMINATE, UPDATE, SIGNAL, PAUSE, OVERRIDE ->
+                  movement == Movement.RESTART
+                      ? List.of(Code.OK, Code.NOT_FOUND)
+                      : List.of(Code.OK);
+              case UNPAUSE -> List.of(Code.FAILED_PRECONDITION, Code.NOT_FOUND);
+              case CHANGE_ACTIVITY_OPTIONS, PAUSE_ACTIVITY, UNPAUSE_ACTIVITY, RESET_ACTIVITY ->
+                  List.of(Code.OK, Code.NOT_FOUND);
             });
   }
 
@@ -218,6 +261,14 @@ class MovingTargetTest extends PaymentFixture {
     scenario.runFor(ROUND_TRIP.dividedBy(4));
   }
 
+  private void moveWorkflow(Movement movement, Duration duration) {
+    if (movement == Movement.RESTART) {
+      restartWorkflow(duration);
+    } else {
+      scenario.runFor(duration);
+    }
+  }
+
   /** Each chain ends after {@link #SHORT_SLEEP}, and the next signal starts another. */
   private void restartWorkflow(Duration duration) {
     for (long index = 0; index < duration.dividedBy(START_INTERVAL); index++) {
@@ -232,6 +283,7 @@ class MovingTargetTest extends PaymentFixture {
   }
 
   private CompletableFuture<Code> sendOperation(Operation operation) {
+    WorkflowExecution execution = RequestFactory.createExecution(WORKFLOW_ID, "");
     return switch (operation) {
       case REPLACE ->
           sendAttempt(
@@ -261,13 +313,42 @@ class MovingTargetTest extends PaymentFixture {
           sendAttempt(
               east,
               WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
-              requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, "")));
+              requests.createDelete(execution));
       case UPDATE ->
           sendAttempt(
               east,
               WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
               requests.createUpdate(WORKFLOW_ID, "add"));
+      case SIGNAL -> sendAttempt(east, WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), requests.createSignal(WORKFLOW_ID, "note"));
+      case PAUSE -> sendAttempt(east, WorkflowServiceGrpc.getPauseWorkflowExecutionMethod(), requests.createPause(WORKFLOW_ID));
+      case UNPAUSE -> sendAttempt(east, WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod(), requests.createUnpause(WORKFLOW_ID));
+      case RESET -> sendAttempt(east, WorkflowServiceGrpc.getResetWorkflowExecutionMethod(), createResetOfCurrentRun());
+      case QUERY -> sendAttempt(east, WorkflowServiceGrpc.getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
+      case READ_HISTORY -> sendAttempt(east, WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), requests.createHistoryRequest(execution));
+      case OVERRIDE -> sendAttempt(east, WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(), createOverride(execution));
+      case CHANGE_ACTIVITY_OPTIONS -> sendAttempt(east, WorkflowServiceGrpc.getUpdateActivityOptionsMethod(), requests.createActivityOptionsUpdate(WORKFLOW_ID, Step.ACTIVITY_TYPE));
+      case PAUSE_ACTIVITY -> sendAttempt(east, WorkflowServiceGrpc.getPauseActivityMethod(), PauseActivityRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setExecution(execution).setType(Step.ACTIVITY_TYPE).build());
+      case UNPAUSE_ACTIVITY -> sendAttempt(east, WorkflowServiceGrpc.getUnpauseActivityMethod(), UnpauseActivityRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setExecution(execution).setType(Step.ACTIVITY_TYPE).build());
+      case RESET_ACTIVITY -> sendAttempt(east, WorkflowServiceGrpc.getResetActivityMethod(), ResetActivityRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setExecution(execution).setType(Step.ACTIVITY_TYPE).build());
     };
+  }
+
+  private ResetWorkflowExecutionRequest createResetOfCurrentRun() {
+    String runId = getCurrentRunId(east);
+    scenario.runFor(START_INTERVAL.multipliedBy(2));
+    HistoryEvent completion =
+        east.getClient().getHistory(WORKFLOW_ID, runId).stream()
+            .filter(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
+            .findFirst()
+            .orElseThrow();
+    return requests.createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), completion.getEventId());
+  }
+
+  private static UpdateWorkflowExecutionOptionsRequest createOverride(WorkflowExecution execution) {
+    var request = UpdateWorkflowExecutionOptionsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setWorkflowExecution(execution);
+    request.getWorkflowExecutionOptionsBuilder().getVersioningOverrideBuilder().setAutoUpgrade(true);
+    request.getUpdateMaskBuilder().addPaths("versioning_override");
+    return request.build();
   }
 
   private StartWorkflowExecutionRequest createStart(WorkflowIdConflictPolicy policy) {
