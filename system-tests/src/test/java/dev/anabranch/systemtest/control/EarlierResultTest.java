@@ -1,5 +1,11 @@
 package dev.anabranch.systemtest.control;
 
+import java.time.Duration;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.systemtest.fixture.PaymentFixture;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,21 +29,52 @@ class EarlierResultTest extends ThreeSiteFixture {
   }
 
   @Test
-  void waitWithoutARunIdGetsTheResultOfTheOnlyRun() {
+  void waitThatNamesTheClosedRunGetsItsResult() {
     failOverToWest();
+
+    assertThat(awaitCloseEvent(getCurrentRunId(west))).isEqualTo(Code.OK);
+  }
+
+  @Test
+  void waitWithoutARunIdGetsTheResultOfTheOnlyRunWhenTheOldSiteReturns() {
+    failOverToWest();
+
+    scenario.healFaults();
+    scenario.awaitReplication();
+    scenario.runFor(Duration.ofSeconds(5));
 
     assertThat(awaitCloseEvent("")).isEqualTo(Code.OK);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "West stores the same data as in waitWithoutARunIdGetsTheResultOfTheOnlyRun",
-      withExceptions = AssertionError.class)
-  void waitWithoutARunIdGetsNoResultFromBeforeAStrandedStart() {
+  void waitWithoutARunIdGetsTheResultOfARunOfTheNewSite() {
+    failOverToWest();
+    west.startWorker();
+    west.getClient().startWorkflow(WORKFLOW_ID);
+    west.getClient().awaitResult(WORKFLOW_ID);
+
+    assertThat(awaitCloseEvent("")).isEqualTo(Code.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"west, false", "west, true", "central, true"})
+  void waitWithoutARunIdGetsNoResultFromBeforeAStrandedStart(String siteName, boolean forwardsWrites) {
+    PaymentFixture.updateSettings(scenario, SettingsUpdate.newBuilder().setForwardWrites(forwardsWrites).build());
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     failOverToWest();
 
-    assertThat(awaitCloseEvent("")).isEqualTo(Code.UNAVAILABLE);
+    assertThat(awaitCloseEvent(scenario.getSite(siteName), "")).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "West gets the same requests as in waitThatNamesTheClosedRunGetsItsResult",
+      withExceptions = AssertionError.class)
+  void goClientGetsNoResultFromBeforeAStrandedStart() {
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    failOverToWest();
+
+    assertThat(awaitCloseEvent(getCurrentRunId(west))).isEqualTo(Code.UNAVAILABLE);
   }
 
   @Test
@@ -54,6 +91,10 @@ class EarlierResultTest extends ThreeSiteFixture {
   }
 
   private Code awaitCloseEvent(String runId) {
+    return awaitCloseEvent(west, runId);
+  }
+
+  private Code awaitCloseEvent(SimulatedSite site, String runId) {
     var request =
         scenario
             .getRequests()
@@ -63,6 +104,6 @@ class EarlierResultTest extends ThreeSiteFixture {
             .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT);
     return scenario
         .getScheduler()
-        .awaitResult(sendAttempt(west, getGetWorkflowExecutionHistoryMethod(), request.build()));
+        .awaitResult(sendAttempt(site, getGetWorkflowExecutionHistoryMethod(), request.build()));
   }
 }

@@ -196,6 +196,10 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     }
     hold.heal();
     scenario.getScheduler().awaitResult(failover);
+    if (killsEast && !hasRunId) {
+      // Only east knows whether it has started a later run.
+      east.startNodes();
+    }
 
     for (var result : results) {
       assertThat(scenario.getScheduler().awaitResult(result).getHistory().getEventsList())

@@ -1,5 +1,7 @@
 package dev.anabranch.systemtest.steps;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.temporal.api.enums.v1.ActivityExecutionStatus.ACTIVITY_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.ActivityExecutionStatus.ACTIVITY_EXECUTION_STATUS_TERMINATED;
 import static io.temporal.api.enums.v1.ActivityExecutionStatus.ACTIVITY_EXECUTION_STATUS_TIMED_OUT;
@@ -103,8 +105,14 @@ class StandaloneActivityTest extends ThreeSiteFixture {
     assertThat(describeActivity(central).getRunId()).isEqualTo(runId);
   }
 
-  @Test
-  void waitForTheResultOfAStrandedStartIsNotRefused() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitForTheResultOfAStrandedStartIsNotRefused(boolean hasEarlierRun) {
+    if (hasEarlierRun) {
+      startActivity(east, createStart("earlier"));
+      completeTask(east, pollActivityTask(east), "accepted");
+      scenario.awaitReplication();
+    }
     east.holdReplication();
     startActivity(east, createStart("first"));
     central.getClient().failOverByForce();

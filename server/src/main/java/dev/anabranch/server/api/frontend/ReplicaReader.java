@@ -1,5 +1,6 @@
 package dev.anabranch.server.api.frontend;
 
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -153,35 +154,38 @@ final class ReplicaReader {
   }
 
   /**
-   * Returns the ID of the run {@code runId}, or of the current one, at the active site. A
-   * description gets {@code NOT_FOUND} for a stranded start, so that refusal ends a wait only if
-   * the active site refuses a wait too.
+   * Returns the ID of the run {@code runId}, or of the current one, at the active site. For a
+   * stranded start, a description gets {@code NOT_FOUND} or an earlier, closed run. Either ends a
+   * wait only if the active site does not answer a wait with {@code UNAVAILABLE}.
    */
   CompletableFuture<String> findRunAtActiveSite(
       WorkflowKey key, String runId, boolean isWait, CallContext context) {
-    return describeRunId(key, runId, context)
-        .exceptionallyCompose(
-            failure -> {
-              if (!isWait || !isNotFound(failure)) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              var firstEventRequest =
-                  GetWorkflowExecutionHistoryRequest.newBuilder()
-                      .setExecution(Runs.toExecution(key.workflowId(), runId))
-                      .setWaitNewEvent(true)
-                      .setMaximumPageSize(1)
-                      .build();
-              return router
-                  .callWorkflow(WAIT_AT_ACTIVE_SITE, key, firstEventRequest, context)
-                  .thenCompose(_ -> describeRunId(key, runId, context));
-            });
+    CompletableFuture<WorkflowExecutionInfo> description = describeActiveRun(key, runId, context);
+    var firstEventRequest =
+        GetWorkflowExecutionHistoryRequest.newBuilder()
+            .setExecution(Runs.toExecution(key.workflowId(), runId))
+            .setWaitNewEvent(true)
+            .setMaximumPageSize(1)
+            .build();
+    return description
+        .handle(
+            (run, failure) ->
+                failure == null ? runId.isEmpty() && run.hasCloseTime() : isNotFound(failure))
+        .thenCompose(
+            canBeStranded ->
+                isWait && canBeStranded
+                    ? router
+                        .callWorkflow(WAIT_AT_ACTIVE_SITE, key, firstEventRequest, context)
+                        .thenCompose(_ -> describeActiveRun(key, runId, context))
+                    : description)
+        .thenApply(run -> run.getExecution().getRunId());
   }
 
   private static boolean isWait(Message request) {
     return request instanceof GetWorkflowExecutionHistoryRequest read && read.getWaitNewEvent();
   }
 
-  private CompletableFuture<String> describeRunId(
+  private CompletableFuture<WorkflowExecutionInfo> describeActiveRun(
       WorkflowKey key, String runId, CallContext context) {
     DescribeWorkflowExecutionRequest request =
         DescribeWorkflowExecutionRequest.newBuilder()
@@ -189,7 +193,7 @@ final class ReplicaReader {
             .build();
     return router
         .callWorkflow(DESCRIBE_AT_ACTIVE_SITE, key, request, context)
-        .thenApply(response -> response.getWorkflowExecutionInfo().getExecution().getRunId());
+        .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo);
   }
 
   private CompletableFuture<ByteString> readAfterArrival(

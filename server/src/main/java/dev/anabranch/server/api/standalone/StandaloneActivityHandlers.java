@@ -51,7 +51,7 @@ final class StandaloneActivityHandlers {
   static CompletableFuture<PollActivityExecutionResponse> pollOutcome(
       LeaderCall call, PollActivityExecutionRequest request) {
     return ResultWaits.readUnlessStranded(
-            call, () -> awaitRun(call, request.getRunId(), _ -> false))
+            call, request.getRunId(), () -> awaitRun(call, request.getRunId(), _ -> false))
         .thenApply(
             run ->
                 Runs.isOpen(run)

@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader.workflow;
 
+import dev.anabranch.server.partition.history.HistoryTokens;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
@@ -333,7 +334,7 @@ final class ExecutionHandlers {
   private static CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(
       LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
     return request.getWaitNewEvent()
-        ? ResultWaits.readUnlessStranded(call, () -> readHistory(call, request))
+        ? ResultWaits.readUnlessStranded(call, HistoryTokens.getRunId(request), () -> readHistory(call, request))
         : readHistory(call, request);
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.leader.workflow;
 
+import java.util.function.Function;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.partition.Partition;
@@ -9,21 +10,29 @@ import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** A client takes {@code NOT_FOUND} for the end of the workflow whose result it awaits. */
+/**
+ * A client takes {@code NOT_FOUND} for the end of the workflow whose result it awaits, and the
+ * current run for the one that it has started.
+ */
 public final class ResultWaits {
   private ResultWaits() {}
 
-  /** Runs {@code read}, and replaces its {@code NOT_FOUND} while a stranded start can arrive. */
+  /**
+   * Runs {@code read}, unless a stranded start can be the awaited run: the site lacks {@code
+   * runId}, or that is empty and no run is open.
+   */
   public static <R> CompletableFuture<R> readUnlessStranded(
-      LeaderCall call, Supplier<CompletableFuture<R>> read) {
+      LeaderCall call, String runId, Supplier<CompletableFuture<R>> read) {
     boolean hadOpenLagWindow = hasOpenLagWindow(call);
+    if (hadOpenLagWindow && runId.isEmpty()) {
+      return readAfterCheck(call, WorkflowTransaction::isWorkflowUnknown, read);
+    }
     return read.get()
         .exceptionallyCompose(
             failure ->
                 ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
                         && (hadOpenLagWindow || hasOpenLagWindow(call))
-                    ? awaitActivation(call, failure)
-                        .thenCompose(_ -> rereadUnlessStranded(call, read))
+                    ? readAfterCheck(call, WorkflowTransaction::canStartArrive, read)
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -31,31 +40,30 @@ public final class ResultWaits {
     return call.getPartition().getLagWindows().hasOpenLagWindow(call.getKey().namespaceId());
   }
 
-  /** A standby fails with {@code notFoundError}, because it answers for its own replica. */
-  private static CompletableFuture<Void> awaitActivation(LeaderCall call, Throwable notFoundError) {
-    return call.getPartition()
+  /** The read follows the check, because the tail can arrive between them. */
+  private static <R> CompletableFuture<R> readAfterCheck(
+      LeaderCall call,
+      Function<WorkflowTransaction, Boolean> canBeStranded,
+      Supplier<CompletableFuture<R>> read) {
+    Partition partition = call.getPartition();
+    return partition
         .getWriteLease()
         .awaitWritable(call.getKey().namespaceId())
+        .thenCompose(_ -> partition.updateWorkflow(call.getKey(), canBeStranded))
         .exceptionally(
             failure -> {
               ApiException error = ApiException.fromFailure(failure);
-              throw error.hasDetail(NamespaceNotActiveFailure.class)
-                  ? ApiException.fromFailure(notFoundError)
-                  : error;
-            });
-  }
-
-  private static <R> CompletableFuture<R> rereadUnlessStranded(
-      LeaderCall call, Supplier<CompletableFuture<R>> read) {
-    Partition partition = call.getPartition();
-    return partition
-        .updateWorkflow(call.getKey(), WorkflowTransaction::canStartArrive)
+              // A standby answers for its own replica.
+              if (error.hasDetail(NamespaceNotActiveFailure.class)) {
+                return false;
+              }
+              throw error;
+            })
         .thenCompose(
-            canStartArrive -> {
-              if (canStartArrive) {
+            isRefused -> {
+              if (isRefused) {
                 throw UnknownWorkflows.createError(call.getKey(), partition.getLagWindows());
               }
-              // The tail can have arrived since the first read.
               return read.get();
             });
   }
