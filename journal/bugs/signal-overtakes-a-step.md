@@ -23,12 +23,19 @@
   A winner that has passed all lost steps, and has a task when the tail arrives, delays the signal by that task. Nothing is stored. The cost in a large rollback was not measured.
 - **Why the checks missed it.** No promise orders signals and steps, and scripted workflows accept a signal at any time.
 
+## A result got a task without the signal that shared its task
+
+- **Found by** a third tester (a model). A parallel leg charged 12 of 12 canceled shipments. With a worker that started late, release 0.4.0 was right, so that part was a regression of the holds.
+- **Cause.** A tail arrives in parts, and each part was used at once. The result was salvaged before its signal had arrived. A second path had the same effect: between the signal's arrival and its pass, any decision salvaged the outcomes before it.
+- **Fix.** Nothing of a losing tail is carried over until the workflow has all of it. `LagWindows.awaitsLosingTail` fetches the rest, and the end of the fetch starts the pass. A signal's row sets the bound of salvage to `MIN_ID`, so only a pass releases earlier outcomes.
+- **Rejected.** Asking the old site only while the last losing task is yet to arrive saves most calls. It misses a signal that arrived during a step whose outcome is in a later part.
+- **Tests.** `SignalOrderTest.signalJoinsTheTaskOfAResultThatIsAlreadySalvaged` and `pollingWorkerGetsNoResultWithoutTheSignalThatArrivesAfterIt`.
+  Three cases of `SalvageByInputTest` killed the old site at the first use of a partial tail. They now kill it at the arrival of that part, and assert the same.
+- **Cost.** While a tail arrives, each forked workflow takes one more call to the old site and one more pass, and the rest of its tail crosses the link twice. If the old site dies again, the part that has arrived is used 30 s later.
+- **Why the checks missed it.** `RandomSignalOrderTest` started the winner after the whole tail had arrived.
+
 ## Open
 
-- **A result can get a task without the signal that shared its task.** A third tester (a model) found it: a parallel leg charged 12 of 12 canceled shipments. The result arrives ahead of the signal and is salvaged at once.
-  If a worker polls meanwhile, the code without holds is wrong too, in 11 of 12. If the worker comes later, that code was right, so this part is a **regression**. The holds stay, because without them 49 of 51 ordinary shapes hung.
-  `SignalOrderTest.signalJoinsTheTaskOfAResultThatIsAlreadySalvaged` is the expected failure. No fix was coded: a salvaged step leaves the lost steps, so the hold cannot tell which outcomes the waiting task has.
-  The next step is to fetch a workflow's inputs with its first outcome, and to salvage nothing beyond a signal that is yet to arrive. That would cover the polling worker too.
 - The signal shares a task with the last result even if a task of the losing branch had seen that result alone. Code that clears its flag after the step loses the signal, as it can with a slow worker.
   A pending input does not say which task preceded it. The next step is to read that from the losing branch. `SignalOrderTest.signalFollowsTheTaskThatHadSeenTheLastResult` is the expected failure.
 - The steps of a run that the losing branch began by continue-as-new were not salvaged in the tester's script, so they do not hold a signal.

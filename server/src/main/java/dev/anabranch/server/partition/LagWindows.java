@@ -48,6 +48,12 @@ public interface LagWindows {
   boolean awaitsTransition(WorkflowKey key, HistoryTree tree, long version);
 
   /**
+   * Returns whether the workflow has a part of an arriving tail that has lost, and can lack some of
+   * its inputs and outcomes. If so, they are fetched ahead of the rest.
+   */
+  boolean awaitsLosingTail(WorkflowKey key, HistoryTree tree);
+
+  /**
    * Returns whether such a tail can still bring an outcome of {@code activity}. If so, the
    * workflow's part of the tail is fetched ahead of the rest. A stalled tail is awaited for longer
    * if it is below {@code followedVersion}.

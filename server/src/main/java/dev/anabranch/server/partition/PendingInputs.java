@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.reconciliation.PrecedingSteps;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -73,6 +75,10 @@ public final class PendingInputs {
     byte[] value = input.toByteArray();
     session.put(rowKey, value);
     heads.addPendingInput(entry, getId(input));
+    if (ReinjectionHandler.isClientSignal(input)) {
+      // Only a pass can tell which of the earlier outcomes shared the signal's workflow task.
+      heads.setMinPendingOriginId(entry, PrecedingSteps.MIN_ID);
+    }
     // A workflow without a dirty flag has no earlier rows.
     CachedRows rows =
         entry.getHead().getReconciling()

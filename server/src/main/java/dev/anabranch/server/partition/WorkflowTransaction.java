@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.reconciliation.PrecedingSteps;
 import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
@@ -140,19 +141,31 @@ public final class WorkflowTransaction {
 
   /**
    * Completes each pending activity whose result a losing branch holds, unless it can wait for a
-   * pending input that preceded that result. The partition does this before and after the handler.
+   * pending input or for the rest of its tail. The partition does this before and after the handler.
    * A handler that both schedules and starts activities must call it in between.
    */
   public void salvageSteps() {
     if (entry.hasSalvageableSteps()) {
-      SalvageHandler.salvageSteps(
-          decision,
-          entry.getLostSteps(),
-          entry.getHead().hasMinPendingOriginId() ? entry.getHead().getMinPendingOriginId() : null);
+      SalvageHandler.salvageSteps(decision, entry.getLostSteps(), findSalvageBound());
     }
     if ((awaitsResultScan() || hasPartialTail()) && !awaitsOwnTail()) {
       SalvageHandler.postponeSteps(decision, this::canOutcomeArrive);
     }
+  }
+
+  private @Nullable TransitionId findSalvageBound() {
+    if (withholdsOutcomes()) {
+      return PrecedingSteps.MIN_ID;
+    }
+    return entry.getHead().hasMinPendingOriginId() ? entry.getHead().getMinPendingOriginId() : null;
+  }
+
+  /** Returns whether a lost outcome waits for the rest of its tail, which can have a signal. */
+  private boolean withholdsOutcomes() {
+    return entry.hasSalvageableSteps()
+        && hasPartialTail()
+        && SalvageHandler.hasSalvageableActivity(decision.getState(), entry.getLostSteps())
+        && replication.lagWindows().awaitsLosingTail(getKey(), entry.getTree());
   }
 
   private boolean canOutcomeArrive(PendingActivity activity, long followedVersion) {
@@ -168,6 +181,7 @@ public final class WorkflowTransaction {
    */
   boolean holdsDeadlines() {
     return awaitsOwnTail()
+        || withholdsOutcomes()
         || (hasPartialTail()
             && decision.getRun().getActivitiesList().stream()
                 .filter(

@@ -261,12 +261,38 @@ class SignalOrderTest extends StrandedTailFixture {
     assertThat(listNewEvents(nextTask)).containsExactly(RESULT);
   }
 
-  /** The result arrives one transition ahead of the signal, and is salvaged at once. */
+  /** The result arrives one transition ahead of the signal, and no worker polls. */
   @Test
-  @ExpectedToFail(
-      value = "A result that shared a task with a signal gets a task without it",
-      withExceptions = AssertionError.class)
   void signalJoinsTheTaskOfAResultThatIsAlreadySalvaged() {
+    strandCancellationBehindResult();
+
+    restartEastOnLimitedLink();
+    central
+        .getClient()
+        .pollUntil(
+            "the signal's arrival",
+            () -> listRollbacks(central),
+            records -> records.toString().contains("cancel"));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(getStepResults(central)).hasSize(getSignals(central).contains("cancel") ? 2 : 1);
+  }
+
+  @Test
+  void pollingWorkerGetsNoResultWithoutTheSignalThatArrivesAfterIt() {
+    strandCancellationBehindResult();
+    var firstTask = startWorkflowPoll();
+    restartEastOnLimitedLink();
+    assertThat(listNewEvents(firstTask)).containsExactly(SIGNAL, RESULT);
+    var nextTask = startWorkflowPoll();
+
+    completeTask(central, scenario.getScheduler().awaitResult(firstTask), createStep(3));
+
+    assertThat(listNewEvents(nextTask)).startsWith(RESULT, SIGNAL);
+    finishScenario();
+  }
+
+  private void strandCancellationBehindResult() {
     sendSignal(east, "invoice");
     runTask(east, createStep(1), createStep(2));
     var booking = startCharge(east);
@@ -283,22 +309,15 @@ class SignalOrderTest extends StrandedTailFixture {
     central.getClient().failOverByForce();
     sendSignal(central, "fork");
     runTask(central, createStep(1), createStep(2));
+  }
 
+  private void restartEastOnLimitedLink() {
     scenario.getNetwork().healAll();
     scenario.runFor(Duration.ofSeconds(1));
     scenario
         .getNetwork()
         .limitBandwidth(Route.matchReplication().and(Route.matchSite("east")), 100_000);
     east.startNodes();
-    central
-        .getClient()
-        .pollUntil(
-            "the signal's arrival",
-            () -> listRollbacks(central),
-            records -> records.toString().contains("cancel"));
-    scenario.runFor(Duration.ofSeconds(1));
-
-    assertThat(getStepResults(central)).hasSize(getSignals(central).contains("cancel") ? 2 : 1);
   }
 
   /** A winner that awaits the signal for 3 s sends the same commands, and must get it at once. */

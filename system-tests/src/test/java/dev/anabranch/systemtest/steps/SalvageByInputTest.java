@@ -157,15 +157,7 @@ class SalvageByInputTest extends PaymentFixture {
     salvageReservationOfPartialTail(4);
     scheduleCharges(central, "release");
     scenario.runFor(Duration.ofMinutes(4));
-    int signalCount = getSignals(central).size();
-    scenario.healFaults();
-    central
-        .getClient()
-        .pollUntil(
-            "a further part of the tail",
-            () -> getSignals(central),
-            signals -> signals.size() > signalCount);
-    east.killNodes();
+    killEastAfterPartOfTail();
     scenario.runFor(Duration.ofMinutes(3));
 
     assertThat(startCharge(central).getTaskToken()).isEmpty();
@@ -182,8 +174,7 @@ class SalvageByInputTest extends PaymentFixture {
     east.killNodes();
     central.getClient().failOverByForce();
     runCharge(central, "y");
-    scenario.runAfterNextCommit(east::killNodes);
-    scenario.healFaults();
+    killEastAfterPartOfTail();
     central
         .getClient()
         .pollUntil(
@@ -251,11 +242,20 @@ class SalvageByInputTest extends PaymentFixture {
     east.killNodes();
     central.getClient().failOverByForce();
     scheduleCharges(central, "reserve");
-    scenario.runAfterNextCommit(east::killNodes);
-    scenario.healFaults();
+    killEastAfterPartOfTail();
     central
         .getClient()
         .pollUntil("the salvage", () -> getStepResults(central), results -> !results.isEmpty());
+  }
+
+  /** Restarts east, and kills it before central can fetch the rest of the tail. */
+  private void killEastAfterPartOfTail() {
+    String counterName = "anabranch.reconciliation.transitions.stranded";
+    long transitionCount = central.getCounterTotal(counterName);
+    scenario.healFaults();
+    scenario.waitUntil(
+        "a part of the tail", () -> central.getCounterTotal(counterName) > transitionCount);
+    east.killNodes();
   }
 
   private void strandChargeAndFork() {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.reconciliation;
 
+import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
@@ -162,6 +163,11 @@ final class BranchConflictHandler implements ConflictHandler {
     reconciler.setDirtyFlag(entry);
     store.getPacer().chargeCost(transitions.size());
     return true;
+  }
+
+  @Override
+  public void handleCompleteTail(WorkflowKey key) {
+    reconciler.expeditePass(key);
   }
 
   @Override

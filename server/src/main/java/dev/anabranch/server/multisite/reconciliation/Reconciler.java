@@ -104,6 +104,11 @@ final class Reconciler {
     dirtyWorkflows.enqueueWorkflow(entry.getKey());
   }
 
+  void expeditePass(WorkflowKey key) {
+    dirtyWorkflows.enqueueWorkflow(key);
+    dirtyWorkflows.prioritizeWorkflow(key);
+  }
+
   void quarantineWorkflow(WorkflowEntry entry, String reason, Level logLevel) {
     LOG.atLevel(logLevel).log("Workflow {} is quarantined: {}", entry.getKey(), reason);
     store.getContext().getMetrics().quarantines().increment();
@@ -288,7 +293,8 @@ final class Reconciler {
       store.getHeads().clearMinPendingOriginId(entry);
     }
     if (entry.hasSalvageableActivity()) {
-      if (!store.getWriteLease().isWritable(entry.getKey().namespaceId())) {
+      if (!store.getWriteLease().isWritable(entry.getKey().namespaceId())
+          || signalHolds.tryAwaitTail(entry)) {
         return salvage;
       }
       // Every decision salvages what it can.

@@ -187,6 +187,9 @@ final class Reinjection {
     }
     if (!precedesClose) {
       holds.prepareDecision(entry, absentInputs.getFirst());
+      if (holds.tryAwaitTail(entry)) {
+        return completedFuture(Step.FINISH);
+      }
     }
     CompletableFuture<ReinjectionDecision.Outcome> decision =
         store

@@ -37,9 +37,13 @@ final class SignalHolds {
   private static final Duration DEADLINE_MARGIN = Duration.ofSeconds(1);
   private static final int MAX_WORKFLOW_COUNT = 16_384;
 
+  /** Repeats a failed fetch, and notices that a tail has stalled. */
+  private static final Duration TAIL_CHECK_DELAY = Duration.ofSeconds(1);
+
   private final WorkflowStore store;
   private final Consumer<WorkflowKey> passRequester;
   private final Map<WorkflowKey, Hold> holds = new HashMap<>();
+  private final Map<WorkflowKey, ScheduledTask> tailChecks = new HashMap<>();
 
   /** The progress of one workflow. It outlasts a signal, so that the next does not wait again. */
   private static final class Hold {
@@ -72,9 +76,25 @@ final class SignalHolds {
    */
   void prepareDecision(WorkflowEntry entry, WorkflowInput firstInput) {
     cancelWakeup(holds.get(entry.getKey()));
-    if (entry.hasSalvageableActivity() && ReinjectionHandler.isClientSignal(firstInput)) {
+    if (ReinjectionHandler.isClientSignal(firstInput)) {
       store.getHeads().setMinPendingOriginId(entry, PrecedingSteps.MIN_ID);
     }
+  }
+
+  /**
+   * Returns whether a pass must leave the inputs and outcomes pending, because others that shared
+   * their workflow tasks can be yet to arrive. If so, another pass follows.
+   */
+  boolean tryAwaitTail(WorkflowEntry entry) {
+    WorkflowKey key = entry.getKey();
+    cancelTailCheck(key);
+    if (!store.getLagWindows().awaitsLosingTail(key, entry.getTree())) {
+      return false;
+    }
+    tailChecks.put(
+        key,
+        store.getSession().getLoop().schedule(TAIL_CHECK_DELAY, () -> passRequester.accept(key)));
+    return true;
   }
 
   /**
@@ -171,6 +191,14 @@ final class SignalHolds {
   /** Call it when the workflow's dirty flag is deleted. */
   void removeWorkflow(WorkflowKey key) {
     cancelWakeup(holds.remove(key));
+    cancelTailCheck(key);
+  }
+
+  private void cancelTailCheck(WorkflowKey key) {
+    ScheduledTask check = tailChecks.remove(key);
+    if (check != null) {
+      check.cancel();
+    }
   }
 
   private void recordProgress(

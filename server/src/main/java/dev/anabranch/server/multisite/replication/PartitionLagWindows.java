@@ -1,5 +1,7 @@
 package dev.anabranch.server.multisite.replication;
 
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.FormatVersions;
@@ -110,6 +112,25 @@ final class PartitionLagWindows implements LagWindows {
   }
 
   @Override
+  public boolean awaitsLosingTail(WorkflowKey key, HistoryTree tree) {
+    // A source of an earlier format cannot answer, and the wait would last for all its workflows.
+    if (session.context().directory().getFormatVersion() < FormatVersions.VERSION_5) {
+      return false;
+    }
+    for (HistorySegment segment : tree.getSegments()) {
+      long version = segment.getFailoverVersion();
+      TransitionId lastId = TransitionIds.createId(version, segment.getLastSequence());
+      if (isStranded(key.namespaceId(), segment)
+          && !tree.getWinningBranch().contains(lastId)
+          && listArrivingLogs(key.namespaceId(), version, SHORT_IDLE_TIMEOUT).stream()
+              .anyMatch(id -> !tryCompleteTail(id, key, tree))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public boolean awaitsOutcome(
       WorkflowKey key, HistoryTree tree, PendingActivity activity, long followedVersion) {
     for (HistorySegment segment : tree.getSegments()) {
@@ -127,22 +148,26 @@ final class PartitionLagWindows implements LagWindows {
   private boolean canOutcomeArrive(
       TailLogId id, WorkflowKey key, HistoryTree tree, PendingActivity activity) {
     // The steps of earlier formats get their keys only from a scan of the whole tree.
-    if (fetcher == null
-        || session.context().directory().getFormatVersion() < FormatVersions.VERSION_3) {
+    if (session.context().directory().getFormatVersion() < FormatVersions.VERSION_3) {
       return true;
     }
     long inputKey = Fingerprints.getInputKey(activity.getAttributes());
-    long storedSequence = tree.getLastSequence(id.version());
-    ArrivingTail tail = getTail(id);
-    return switch (tail.index().lookUpStep(key.workflowId(), activity.getStepKey(), inputKey)) {
+    OutcomeIndex index = getTail(id).index();
+    return switch (index.lookUpStep(key.workflowId(), activity.getStepKey(), inputKey)) {
       case PENDING -> true;
       case ABSENT -> false;
-      // A fetch continues a segment, so the log must bring the first transition of a later version.
-      case POSSIBLE ->
-          storedSequence == 0
-              ? tail.ends().mayEndAfter(key.workflowId(), 0)
-              : !fetcher.tryCompleteTail(key, id.version(), storedSequence, id.sourceSite());
+      case POSSIBLE -> !tryCompleteTail(id, key, tree);
     };
+  }
+
+  /** Returns whether the workflow has all its inputs and outcomes in the log {@code id}. */
+  private boolean tryCompleteTail(TailLogId id, WorkflowKey key, HistoryTree tree) {
+    long storedSequence = tree.getLastSequence(id.version());
+    // A fetch continues a segment, so the log must bring the first transition of a later version.
+    return storedSequence == 0
+        ? !getTail(id).ends().mayEndAfter(key.workflowId(), 0)
+        : fetcher != null
+            && fetcher.tryCompleteTail(key, id.version(), storedSequence, id.sourceSite());
   }
 
   /** Returns whether a later version was activated without the end of {@code segment}. */

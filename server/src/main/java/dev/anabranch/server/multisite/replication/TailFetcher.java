@@ -23,7 +23,7 @@ final class TailFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(TailFetcher.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_FETCH_COUNT = 256;
-  private static final int MAX_REMEMBERED_COUNT = 2048;
+  private static final int MAX_REMEMBERED_COUNT = 16_384;
 
   private record Tail(WorkflowKey key, long version) {}
 
@@ -96,6 +96,9 @@ final class TailFetcher {
                   fetchPage(tail, sourceSite, storedSequence);
                 } else {
                   fetchingTails.remove(tail);
+                  if (isStored) {
+                    sink.handleCompleteTail(tail.key());
+                  }
                 }
               });
         },

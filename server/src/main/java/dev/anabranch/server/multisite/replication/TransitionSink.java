@@ -62,6 +62,9 @@ public interface TransitionSink {
    */
   CompletableFuture<Boolean> storeFetchedTail(WorkflowKey key, List<Transition> transitions);
 
+  /** Resumes the work that has waited for the last inputs and outcomes of the workflow's tail. */
+  void handleCompleteTail(WorkflowKey key);
+
   /** The outcome of {@link #storeReplicatedTransition}. */
   sealed interface StoreResult {
     record Stored() implements StoreResult {}

@@ -1,5 +1,6 @@
 package dev.anabranch.server.multisite.replication.standby;
 
+import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.multisite.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
@@ -20,6 +21,9 @@ public interface ConflictHandler {
 
   /** See {@code TransitionSink.storeFetchedTail}. {@code transitions} is not empty. */
   boolean tryStoreFetchedTail(WorkflowEntry entry, List<Transition> transitions);
+
+  /** See {@code TransitionSink.handleCompleteTail}. */
+  void handleCompleteTail(WorkflowKey key);
 
   /** Stores a transition that has no valid position in the tree, and quarantines the workflow. */
   StoreResult storeOutsideTree(WorkflowEntry entry, SerializedTransition serialized);

@@ -164,6 +164,11 @@ public final class ReplicatedTransitionStore implements TransitionSink {
                         conflictHandler.tryStoreFetchedTail(entry, transitions)));
   }
 
+  @Override
+  public void handleCompleteTail(WorkflowKey key) {
+    conflictHandler.handleCompleteTail(key);
+  }
+
   private boolean isOld(Transition transition) {
     return store.getContext().getWallClockMillis() - transition.getTimestampMillis()
         > CATCH_UP_AGE_MILLIS;
