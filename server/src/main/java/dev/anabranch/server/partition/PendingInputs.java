@@ -1,12 +1,12 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.engine.reconciliation.ReinjectionHandler;
-import dev.anabranch.engine.reconciliation.PrecedingSteps;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.reconciliation.PrecedingSteps;
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.PendingInputId;

@@ -1,10 +1,10 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.engine.reconciliation.PrecedingSteps;
 import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.reconciliation.PrecedingSteps;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Decision;
@@ -141,8 +141,8 @@ public final class WorkflowTransaction {
 
   /**
    * Completes each pending activity whose result a losing branch holds, unless it can wait for a
-   * pending input or for the rest of its tail. The partition does this before and after the handler.
-   * A handler that both schedules and starts activities must call it in between.
+   * pending input or for the rest of its tail. The partition does this before and after the
+   * handler. A handler that both schedules and starts activities must call it in between.
    */
   public void salvageSteps() {
     if (entry.hasSalvageableSteps()) {

@@ -1,6 +1,5 @@
 package dev.anabranch.server.multisite.reconciliation;
 
-import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
@@ -24,6 +23,7 @@ import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.partition.context.PartitionMetrics;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.history.SerializedTransition;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.anabranch.server.multisite.replication;
 
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.history.HistorySegment;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Watermark;

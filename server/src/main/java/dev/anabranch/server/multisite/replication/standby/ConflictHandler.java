@@ -1,10 +1,10 @@
 package dev.anabranch.server.multisite.replication.standby;
 
-import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.multisite.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.history.SerializedTransition;
+import dev.anabranch.server.partition.store.WorkflowKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
