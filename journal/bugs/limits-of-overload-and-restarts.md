@@ -20,8 +20,4 @@ A developer, a model, went through these rows. Each run was made once, unless a 
 
 ## `node-faults --fault kill,pause --load 20 --seed 2` does not finish
 
-**Open**, and reproduced. The scenario resumes a paused node, finds it ready, and kills another node of its site 0.3 s later. The first is still excluded from one partition, which then waits for the killed node,
-as [the manual](../../docs/node-failures.md) says. The scenario forces a failover to that site, and waits for it to become active before it restarts the node.
-
-A node stays ready through a pause, so readiness does not show that its replicas count again. The scenario was not changed. The next step is either to fail readiness while a replica is excluded,
-or to make the scenario require the end of the exclusion within the documented second. It has no test of its own.
+**Fixed** later: [its file](ready-before-the-exclusion-ends.md).

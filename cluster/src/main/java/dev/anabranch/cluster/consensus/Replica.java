@@ -18,8 +18,10 @@ import dev.anabranch.protocol.consensus.HardState;
 import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -424,11 +426,22 @@ final class Replica {
         replicatedLog.getLeader(),
         members.voters(),
         members.learners(),
-        replicatedLog.getLaggingMembers(),
+        listLaggingMembers(),
         isCatchingUp(),
         getAppliedIndex(),
         stallDetector.isStalled(),
         replicatedLog.findElectionWait().orElse(null));
+  }
+
+  /** The end of a suspension can be lost with the leader until it has committed. */
+  private List<NodeId> listLaggingMembers() {
+    if (!host.transport().getLocalNode().equals(replicatedLog.getLeader())) {
+      return List.of();
+    }
+    Set<NodeId> members = new LinkedHashSet<>(replicatedLog.getLaggingMembers());
+    members.addAll(log.getMembers().suspendedVoters());
+    members.addAll(GroupMembers.decode(rows.getApplied().getMembers()).suspendedVoters());
+    return List.copyOf(members);
   }
 
   private boolean isCatchingUp() {

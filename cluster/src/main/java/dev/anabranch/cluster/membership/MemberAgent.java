@@ -195,6 +195,10 @@ final class MemberAgent {
                 > DISCONNECTION_TIMEOUT.toNanos());
   }
 
+  PeerContact getPeerContact() {
+    return probe.getPeerContact();
+  }
+
   /**
    * A node whose metadata leaders have never obtained a lease can belong to a second group of
    * former nodes. It must not follow the current leader of its site, whose lease would let the
@@ -337,6 +341,9 @@ final class MemberAgent {
           if (failure == null && !identity.isRemoved()) {
             if (response.getLeaderConfirmed()) {
               identity.recordAcceptance(sendNanos);
+              if (!response.getHasLaggingReplica() && !awaitsGlobalGroup(sendNanos)) {
+                getPeerContact().confirmReturn(sendNanos);
+              }
             }
             controllerLink.recordResponse();
             applyResponse(response);
@@ -445,6 +452,14 @@ final class MemberAgent {
             || clock.getMonotonicNanos() - joinNanos < GLOBAL_ADMISSION_TIMEOUT.toNanos())
         && !status.learners().contains(localNode)
         && getPlacedNodes(status.group()).contains(localNode);
+  }
+
+  /** The global leader can be at another site, so the controller has no report of it. */
+  private boolean awaitsGlobalGroup(long nanos) {
+    ReplicaStatus status = view.findReplicaStatus(GroupId.GLOBAL_METADATA);
+    return status != null
+        && (status.recovering() || status.leader() == null)
+        && getPeerContact().getTimeSinceAbsence(nanos).compareTo(GLOBAL_ADMISSION_TIMEOUT) < 0;
   }
 
   private void adoptState(SiteState state) {

@@ -171,6 +171,13 @@ final class MemberTracker {
         .toList();
   }
 
+  /** Returns whether a leader reports {@code name} as a lagging voter, or has yet to report. */
+  boolean hasLaggingReplica(String name) {
+    NodeId node = new NodeId(site, name);
+    return contactsByName.keySet().stream().anyMatch(this::awaitsFirstHeartbeat)
+        || getReports().stream().anyMatch(group -> group.isLagging(node) && group.hasVoter(node));
+  }
+
   /** Returns whether the node counts as live only because it was before this session. */
   boolean awaitsFirstHeartbeat(String name) {
     return findHeartbeat(name).filter(heartbeat -> !heartbeat.hasMember()).isPresent();

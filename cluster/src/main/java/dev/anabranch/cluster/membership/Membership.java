@@ -155,6 +155,11 @@ public final class Membership {
     return !agent.isDisconnected() && !view.isEvicted(view.getLocalNode());
   }
 
+  /** Returns whether a replica may not count yet, after a pause or a cut of this node. */
+  public boolean mayBeExcluded() {
+    return agent.getPeerContact().mayBeExcluded();
+  }
+
   /** Returns whether this node is cut off from its site. */
   public boolean isDisconnected() {
     return agent.isDisconnected();

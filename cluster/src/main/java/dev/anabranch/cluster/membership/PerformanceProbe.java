@@ -57,6 +57,7 @@ final class PerformanceProbe {
   private final ReplicaHost replicaHost;
   private final Topology topology;
   private final LongSupplier callCounter;
+  private final PeerContact peerContact;
   private final RemoteSiteProbe remoteSites;
   private final LatencyWindow roundTrips;
   private final LatencyWindow schedulingDelays;
@@ -80,6 +81,7 @@ final class PerformanceProbe {
     this.replicaHost = replicaHost;
     this.topology = topology;
     this.callCounter = callCounter;
+    peerContact = new PeerContact(clock);
     remoteSites = new RemoteSiteProbe(runtime, transport, topology);
     roundTrips = new LatencyWindow(clock);
     schedulingDelays = new LatencyWindow(clock);
@@ -102,6 +104,10 @@ final class PerformanceProbe {
     runtime
         .getControlLoop()
         .schedule(Duration.ofNanos(delayNanos), () -> runRound(nowNanos + delayNanos));
+  }
+
+  PeerContact getPeerContact() {
+    return peerContact;
   }
 
   /** Returns whether the latest pings have no reply. Any thread can call this. */
@@ -172,7 +178,7 @@ final class PerformanceProbe {
     peers.remove(topology.getLocalNode());
     if (peers.size() < PINGED_PEER_COUNT) {
       roundTrips.addSample(0);
-      unansweredRoundCount.set(0);
+      recordReply();
       return;
     }
     Runnable endSample = roundTrips.startSample();
@@ -180,7 +186,7 @@ final class PerformanceProbe {
     for (int index = 0; index < PINGED_PEER_COUNT; index++) {
       NodeId peer = peers.remove(runtime.getRandom().nextInt(peers.size()));
       CompletableFuture<Empty> ping = sendPing(peer);
-      Futures.runOnSuccess(ping.thenRun(endSample), () -> unansweredRoundCount.set(0));
+      Futures.runOnSuccess(ping.thenRun(endSample), this::recordReply);
       Futures.handleOutcome(
           ping,
           runtime.getControlLoop(),
@@ -190,6 +196,11 @@ final class PerformanceProbe {
             }
           });
     }
+  }
+
+  private void recordReply() {
+    unansweredRoundCount.set(0);
+    peerContact.recordContact();
   }
 
   /** Pings {@code peer} again until it answers or is removed. */

@@ -163,6 +163,7 @@ final class SiteController implements GroupLeader {
     HeartbeatResponse.Builder response =
         HeartbeatResponse.newBuilder()
             .addAllFullDiskNodes(tracker.listNeededFullDiskNodes(committedState))
+            .setHasLaggingReplica(tracker.hasLaggingReplica(name))
             .setLeaderConfirmed(confirmationExpiryNanos - clock.getMonotonicNanos() > 0);
     if (request.getStateVersion() != committedState.getVersion()) {
       response.setState(committedState);

@@ -278,7 +278,7 @@ public final class Node implements AutoCloseable {
 
   /** Returns whether clients should be sent to this node. */
   public boolean isReady() {
-    return hasJoined() && membership.isHealthy();
+    return hasJoined() && membership.isHealthy() && !membership.mayBeExcluded();
   }
 
   /**

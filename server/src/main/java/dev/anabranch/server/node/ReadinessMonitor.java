@@ -42,10 +42,7 @@ final class ReadinessMonitor {
 
   void runChecks() {
     if (readiness.getAsBoolean()) {
-      if (failedCheckCount > 0) {
-        listener.setServing(true);
-      }
-
+      listener.setServing(true);
       failedCheckCount = 0;
     } else {
       handleFailedCheck();

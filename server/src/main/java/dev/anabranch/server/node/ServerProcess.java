@@ -315,6 +315,7 @@ public final class ServerProcess implements Closeable {
   private void startServing() {
     node.getMembership().setWarmingUp(false);
     grpcListener.setServing(true);
+    grpcListener.setReadinessCheck(node::isReady);
     node.publishReadiness(grpcListener);
     LOG.info(
         "Node {} is ready for clients on {}:{}",

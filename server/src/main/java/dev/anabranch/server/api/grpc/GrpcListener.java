@@ -7,6 +7,12 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.SystemSockets;
 import dev.anabranch.server.api.frontend.ApiDispatcher;
 import dev.anabranch.server.api.frontend.ClientListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
@@ -29,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +50,8 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
   private final OpenCalls openCalls = new OpenCalls(connections);
   private final Set<String> activeServiceNames = new HashSet<>();
   private final Channel serverChannel;
-  private ServingStatus nodeStatus = ServingStatus.NOT_SERVING;
+  private ServingStatus nodeStatus = ServingStatus.UNKNOWN;
+  private volatile BooleanSupplier readinessCheck = () -> true;
   private volatile boolean isStopping;
 
   private GrpcListener(
@@ -59,7 +67,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
     services.addAll(extraServices);
     setServing(false);
     var callFactories =
-        ServiceCatalog.createCallFactories(dispatcher, services, health.getHealthService());
+        ServiceCatalog.createCallFactories(dispatcher, services, this::bindHealthService);
     Supplier<ConnectionMemory> memoryFactory = ConnectionMemory.createFactory();
     var initializer =
         new ChannelInitializer<Channel>() {
@@ -114,10 +122,36 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
   @Override
   public synchronized void setServing(boolean isServing) {
     ServingStatus status = isServing ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+    if (status == nodeStatus) {
+      return;
+    }
     health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
     services.forEach(service -> health.setStatus(service.getName(), status));
     activeServiceNames.forEach(name -> health.setStatus(name, status));
     nodeStatus = status;
+  }
+
+  /**
+   * Makes a health call fail if {@code check} does. After a pause of the process, a call can run
+   * before the next {@link #setServing}.
+   */
+  public void setReadinessCheck(BooleanSupplier check) {
+    readinessCheck = check;
+  }
+
+  private ServerServiceDefinition bindHealthService() {
+    return ServerInterceptors.intercept(
+        health.getHealthService(),
+        new ServerInterceptor() {
+          @Override
+          public <Q, R> ServerCall.Listener<Q> interceptCall(
+              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            if (!readinessCheck.getAsBoolean()) {
+              setServing(false);
+            }
+            return next.startCall(call, headers);
+          }
+        });
   }
 
   /** Lets the health check of the service {@code active/NAMESPACE} pass while the node serves. */

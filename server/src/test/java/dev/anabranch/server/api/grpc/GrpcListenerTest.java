@@ -425,6 +425,10 @@ class GrpcListenerTest {
     server.listener().setServing(true);
 
     assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
+
+    server.listener().setReadinessCheck(() -> false);
+
+    assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
   }
 
   /** Sends more than {@code minBytes}. Completes with the trailers of the first call that ends. */
