@@ -9,8 +9,12 @@
 - **Cost.** The 200 resets took up to 50 s instead of 40, because a reset that had timed out no longer completes behind its caller's back.
 - **Why the simulator and `check` missed it.** Their resets are few, and their runs small, so nothing waits for this memory.
 
-## Open
+## A large response queued twice
 
-A read whose response exceeds 128 KiB runs twice: the leader withholds the first response until the calling node has reserved memory for it. The second read joins the end of the same queue.
-While that queue is 4 s long, almost no call passes it twice within its deadline: none of the 200 did in two minutes. The queue ends when the clients stop.
-`readsWithLargeResponsesCompleteAtTheRateOfTheDisk` is expected to fail. The next step is to order these queues by the arrival of the client's call, which `Partition.readRun` and `HistoryReader` do not know yet.
+- **Symptom.** While the queue was 4 s long, none of 200 descriptions with a response of 200 KB succeeded in two minutes.
+- **Cause.** The leader withholds a response over 128 KiB until the calling node has reserved memory for it. It discarded the response, so the second attempt joined the end of the same queue, and almost no call passed it twice within its deadline.
+- **Fix.** The leader keeps the response for a second under a random ID, and the second attempt fetches it (`WithheldResponses`). Only that call knows the ID, so no other call can get an outdated answer.
+- **Rejected on paper.** Ordering the queues by the arrival of the client's call. Every read path would have to pass that time on, and the disk would still read twice.
+- **Test.** `LargeReadQueueTest.readsWithLargeResponsesCompleteAtTheRateOfTheDisk`, which was an expected failure.
+- **Cost.** Up to 16 MiB per node, and at most a 64th of the heap, or one response if that is larger. The call and its reply have a new field.
+  A read still runs twice if that memory is full, if its client is over a second behind in reading, or if either node has an earlier release.

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More calls wait for the memory of large reads than a slow disk serves within their timeout. */
 final class LargeReadQueueTest extends MemoryFixture {
@@ -56,9 +55,6 @@ final class LargeReadQueueTest extends MemoryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A read with a large response queues again once its memory is reserved",
-      withExceptions = AssertionError.class)
   void readsWithLargeResponsesCompleteAtTheRateOfTheDisk() {
     verifyRecoveryOfDescriptions(/* memoBytes= */ 200_000, /* detailBytes= */ 1);
   }

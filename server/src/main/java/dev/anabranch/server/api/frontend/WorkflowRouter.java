@@ -321,6 +321,7 @@ public final class WorkflowRouter {
             if (failure != null) {
               handleFailure(claims, ApiException.fromFailure(failure));
             } else if (reply.getWithheldResponseBytes() > 0) {
+              envelope.setWithheldResponseId(reply.getWithheldResponseId());
               sendWithMemory(reply.getWithheldResponseBytes());
             } else if (reply.getRefusalId() != 0) {
               claims.forEach(PollClaim::releasePoll);

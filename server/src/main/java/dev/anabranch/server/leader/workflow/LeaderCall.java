@@ -283,11 +283,11 @@ public final class LeaderCall {
     return leader.queries();
   }
 
-  CompletableFuture<WorkflowReply> buildReply(Message response) {
+  CompletableFuture<WorkflowReply> buildReply(Message response, WithheldResponses withheld) {
     int responseBytes = response.getSerializedSize();
     if (call.getMaxResponseBytes() > 0 && responseBytes > call.getMaxResponseBytes()) {
       return completedFuture(
-          WorkflowReply.newBuilder().setWithheldResponseBytes(responseBytes).build());
+          withheld.withholdResponse(response, getPartition().getSession().getLoop()));
     }
     WorkflowReply.Builder reply =
         WorkflowReply.newBuilder().setResponse(Ropes.serializeMessage(response));

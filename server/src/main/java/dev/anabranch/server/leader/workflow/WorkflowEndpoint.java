@@ -51,6 +51,7 @@ public final class WorkflowEndpoint {
   private final PhaseMetrics phases;
   private final BranchVerifier branchVerifier;
   private final StoredRequests storedRequests;
+  private final WithheldResponses withheldResponses;
 
   public WorkflowEndpoint(
       PartitionHost partitionHost,
@@ -61,6 +62,7 @@ public final class WorkflowEndpoint {
       Topology topology) {
     branchVerifier = new BranchVerifier(groupRouter, directory);
     storedRequests = new StoredRequests(topology.getLocalNode().site(), directory);
+    withheldResponses = new WithheldResponses(runtime);
     clock = runtime.getClock();
     phases = new PhaseMetrics(runtime.getMeterRegistry());
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
@@ -109,6 +111,10 @@ public final class WorkflowEndpoint {
           return leader -> {
             timer.endPhase(StepPhase.LOOP_QUEUE);
             requireWaitingCaller(method, envelope, timer);
+            WorkflowReply retained = withheldResponses.takeReply(envelope.getWithheldResponseId());
+            if (retained != null) {
+              return CompletableFuture.completedFuture(retained);
+            }
             return admitCall(
                 leader,
                 method,
@@ -220,7 +226,7 @@ public final class WorkflowEndpoint {
     if (method.awaitsUpdate()) {
       leader.awaitedTasks().addWait(call.getKey(), response);
     }
-    CompletableFuture<WorkflowReply> reply = response.thenCompose(call::buildReply);
+    CompletableFuture<WorkflowReply> reply = response.thenCompose(result -> call.buildReply(result, withheldResponses));
     if (isStepRequest(request)) {
       reply = reply.thenApply(built -> recordPhases(method, timer, built));
     }
