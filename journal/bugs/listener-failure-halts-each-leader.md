@@ -16,7 +16,8 @@
   | Undo only this workflow's writes | The log's end, the cache entry and each listener's memory would all need an undo |
   | Store the quarantine in the head | Each rebuild succeeds and ends it, and it refuses the termination |
 
-- **Remainder.** An exception in a task that belongs to no single operation, such as the writing of heads or a continuation of a scan, still halts the node.
+- **Remainder.** An exception in a task that belongs to no single operation, such as the writing of heads or a continuation of a scan, still halts the node. `ScanFailureTest` is expected to fail.
+  Discarding the session is not enough there: no workflow can be quarantined, so each new session would repeat the task, and the exception can also come from the store.
 - **Tests.** `ListenerFailureTest`. `otherWorkflowsContinue` was expected to fail.
 - **Why the simulator missed it.** It fails a run at the first halt or logged error, and no trigger is known. It still does.
 - **Cost.** Each node interrupts the partition once per failing workflow, like a change of its leader. One check of an empty map per transition.
