@@ -153,7 +153,7 @@ Of the repeats, 16 followed a timeout after the node's kill, and 188 a timeout a
 
 ## What it found
 
-Each was seen in this one run, and was not reproduced on a smaller deployment. Finds [1](bugs/few-leaders-cancel-the-warm-up.md), [3](bugs/burst-outwaits-its-attempts.md) and [4](bugs/healthy-standby-reads-unreachable.md) have later fixes, which have not run at this size.
+Each was seen in this one run, and was not reproduced on a smaller deployment. Finds [1](bugs/few-leaders-cancel-the-warm-up.md), [2](bugs/evicted-node-wins-elections.md), [3](bugs/burst-outwaits-its-attempts.md) and [4](bugs/healthy-standby-reads-unreachable.md) have later fixes, which have not run at this size.
 
 1. **A restarted node skipped its start-up warm-up, and stalled its partitions for 30 s.** It was ready after 14 s, had 27 leaders 6 s later, and then had 96% of the calls over 1 s.
    `Node.needsWarmUp` is false for a node that leads any partition, and this one led three in the second in which it became ready. I infer that it got them while its last replicas recovered.
@@ -162,7 +162,7 @@ Each was seen in this one run, and was not reproduced on a smaller deployment. F
    which [the earlier run](where-the-time-goes.md#what-to-speed-up-in-this-order) had left untraced. `LoadQueue` admits by the age of a partition's oldest call, so it admits a burst of any length, and a node runs 24 such loads at once. That cause is from reading the code.
    `anabranch_partition_loads_waiting` omits that queue, and read 0 on such a node.
 4. **`namespace describe` shows healthy peers as `unreachable`**, in 20 of 24 rows during the population, and once without any load. One of 512 partitions whose last call failed, or whose leader is new, suffices. Four graceful failovers of an empty namespace were not affected.
-5. **Evictions concentrate leaders**, as on `east-14` above, presumably because a node shares its partitions with few others.
+5. **Evictions concentrate leaders**, as on `east-14` above, because [a node shares its partitions with few others](bugs/evictions-concentrate-leaders.md).
 6. Six of seven concurrent counts by task queue, which read all 30 million runs, were refused as too large for their deadline of 60 s. `rollback steps` ran beside them. A count by workflow type took 1 s.
 7. The generator did not retry `UNKNOWN`, which gRPC reported for 24 signals whose connection closed at the kill. It then waited for one of those workflows, and ignored its rate file. [It is fixed](bugs/scale-load-closed-channel.md).
 

@@ -100,7 +100,8 @@ final class Replica {
             host.options().trustsDisks(),
             this::allowsExclusion,
             this::isDiskSuspect,
-            () -> host.foundingFilter().findPlacedNodes(group));
+            () -> host.foundingFilter().findPlacedNodes(group),
+ () -> replicaLoop.getListener().defersCampaign(group, log.getMembers().voters()));
     replicatedLog = new RaftReplica(context);
     sessions = new SessionController(this, replicatedLog, log, replicaLoop.getListener());
     // Without a status, a node whose loop has yet to run would seem to have no recovering replica.

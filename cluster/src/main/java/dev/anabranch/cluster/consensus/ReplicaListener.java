@@ -1,5 +1,8 @@
 package dev.anabranch.cluster.consensus;
 
+import dev.anabranch.cluster.transport.NodeId;
+import java.util.List;
+
 /** Observes the replicas of a {@link ReplicaHost}. Each method runs on the group's loop. */
 public interface ReplicaListener {
   void handleSessionOpened(LeaderSession session);
@@ -9,4 +12,9 @@ public interface ReplicaListener {
 
   /** Reports a replica that has started, or a change of its term, leader, members or recovery. */
   void handleStatusChanged(ReplicaStatus status);
+
+  /** Returns whether the local replica should first let another of {@code voters} campaign. */
+  default boolean defersCampaign(GroupId group, List<NodeId> voters) {
+    return false;
+  }
 }

@@ -122,6 +122,15 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
     view.updateReplicaStatus(status);
   }
 
+  /** The metadata groups do not wait, because the site's lease needs their leaders. */
+  @Override
+  public boolean defersCampaign(GroupId group, List<NodeId> voters) {
+    return group.kind() == GroupKind.PARTITION
+        && view.isEvicted(view.getLocalNode())
+        && voters.stream()
+            .anyMatch(voter -> view.getLiveNodes().contains(voter) && !view.isEvicted(voter));
+  }
+
   /** Returns the number of calls that this node has sent to leaders or served as one. */
   long getCallCount() {
     return callCount.sum();

@@ -78,7 +78,7 @@ final class Rebalancer {
           null);
     }
     List<ReportedGroup> movableGroups = new ArrayList<>();
-    int transferCount = 0;
+    List<NodeId> transferTargets = new ArrayList<>();
     for (ReportedGroup reported : tracker.getReports()) {
       List<NodeId> nodes = SiteStates.getPlacedNodes(state, site, reported.group());
       if (!reported.matchesPlacement(nodes)) {
@@ -88,9 +88,8 @@ final class Rebalancer {
         }
       } else if (reported.group().kind() == GroupKind.PARTITION) {
         NodeId leader = new NodeId(site, leaderTargets.getLeader(reported.group().index()));
-        if (needsLeaderTransfer(reported, leader)
-            && transferCount < getTransferLimit(state, leader)) {
-          transferCount++;
+        if (needsLeaderTransfer(reported, leader) && permitsTransfer(state, leader, transferTargets)) {
+          transferTargets.add(leader);
           requestStep(reported.group(), nodes, leader);
         }
       }
@@ -135,13 +134,19 @@ final class Rebalancer {
     return member != null && member.getState() != MemberState.MEMBER_STATE_ACTIVE;
   }
 
-  /** Returns the count of transfers in this tick after which {@code target} gets no leader. */
-  private int getTransferLimit(SiteState state, NodeId target) {
-    if (SiteStates.getSlowNode(state, target.name()).getEvictionCount() == 0) {
-      return LEADER_TRANSFERS_PER_TICK;
+  /** Returns whether {@code target} can get a leader after the {@code tickTargets} of this tick. */
+  private boolean permitsTransfer(SiteState state, NodeId target, List<NodeId> tickTargets) {
+    if (tickTargets.size() >= LEADER_TRANSFERS_PER_TICK) {
+      return false;
     }
-    boolean isDue = tickCount % PROBATION_TRANSFER_TICKS == 0;
-    return isDue && !SiteStates.isEvicted(state, target.name()) ? 1 : 0;
+    if (SiteStates.getSlowNode(state, target.name()).getEvictionCount() == 0) {
+      return true;
+    }
+    // Each node has its own phase, so that the nodes on probation use all ticks.
+    int memberIndex = state.getMembersList().indexOf(SiteStates.findMember(state, target.name()));
+    return (tickCount + memberIndex) % PROBATION_TRANSFER_TICKS == 0
+        && !tickTargets.contains(target)
+        && !SiteStates.isEvicted(state, target.name());
   }
 
   /** The site metadata group moves last, because its transfer ends this controller. */

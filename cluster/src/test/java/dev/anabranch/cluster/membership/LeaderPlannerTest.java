@@ -11,10 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderPlannerTest {
   private final Map<String, Integer> weights = new HashMap<>();
@@ -38,6 +40,26 @@ class LeaderPlannerTest {
 
     List<Integer> counts = weights.keySet().stream().map(leaders::count).toList();
     assertThat(Collections.max(counts)).isEqualTo(Math.ceilDiv(partitionCount, weights.size()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node shares its partitions with four others, and leads all if those are evicted",
+      withExceptions = AssertionError.class)
+  void evictionsGiveNoNodeOfANewSiteTwiceItsShare() {
+    placements = PlacementPlanner.planNewPartitions(addMembers(30), 512, 3);
+    List<String> names = List.copyOf(new TreeSet<>(weights.keySet()));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 500; round++) {
+      names.forEach(name -> weights.put(name, LeaderPlanner.FULL_WEIGHT));
+      while (weights.size() > 24) {
+        weights.remove(names.get(random.nextInt(names.size())));
+      }
+
+      Multiset<String> leaders = HashMultiset.create(planLeaders());
+
+      assertThat(weights.keySet()).allMatch(name -> leaders.count(name) < 2 * 512 / 24);
+    }
   }
 
   @Test
@@ -82,13 +104,17 @@ class LeaderPlannerTest {
   }
 
   private void placePartitions(int nodeCount, int partitionCount) {
+    placements =
+        PlacementPlanner.planPartitions(
+            addMembers(nodeCount), Collections.nCopies(partitionCount, Placement.getDefaultInstance()), 3);
+  }
+
+  private List<Member> addMembers(int nodeCount) {
     List<Member> members =
         IntStream.range(0, nodeCount)
             .mapToObj(index -> Member.newBuilder().setName("node-" + index).build())
             .toList();
     members.forEach(member -> weights.put(member.getName(), LeaderPlanner.FULL_WEIGHT));
-    placements =
-        PlacementPlanner.planPartitions(
-            members, Collections.nCopies(partitionCount, Placement.getDefaultInstance()), 3);
+    return members;
   }
 }

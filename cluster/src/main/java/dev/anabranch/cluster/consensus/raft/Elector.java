@@ -27,6 +27,9 @@ final class Elector {
   private static final int MAX_TIMEOUT_TICKS = 8;
   private static final int MAX_RETRY_TICKS = 3;
 
+  /** Exceeds the difference between the timeouts of two voters. */
+  private static final int MAX_DEFERRAL_TICKS = 4;
+
   private record UnsentVote(
       NodeId candidate, long term, VoteRequest request, boolean isAnnounced) {}
 
@@ -37,6 +40,7 @@ final class Elector {
   private final Set<NodeId> remindedRivals = new HashSet<>();
   private int remainingTicks;
   private int leaderSilentTicks;
+  private int remainingDeferralTicks = MAX_DEFERRAL_TICKS;
   private boolean hasYielded;
   private @Nullable NodeId resignedLeader;
   private @Nullable Ballot preElection;
@@ -57,6 +61,9 @@ final class Elector {
   void handleTick() {
     leaderSilentTicks++;
     remindedRivals.clear();
+    if (remainingTicks <= 0 && remainingDeferralTicks > 0) {
+      remainingDeferralTicks--;
+    }
     // While its own disk delays an election, a replica must not start the next one.
     if (storage.isVoteDurable()) {
       remainingTicks--;
@@ -71,6 +78,7 @@ final class Elector {
 
   void handleLeaderContact() {
     leaderSilentTicks = 0;
+    remainingDeferralTicks = MAX_DEFERRAL_TICKS;
     hasYielded = false;
     resignedLeader = null;
     preElection = null;
@@ -167,7 +175,7 @@ final class Elector {
       handleLeaderContact();
       return wonElection;
     }
-    if (remainingTicks <= 0 && canCampaign()) {
+    if (remainingTicks <= 0 && canCampaign() && !isCampaignDeferred()) {
       resetTimeout();
       preElection = new Ballot(state, /* isPreElection= */ true);
       requestVotes(preElection, VoteRequest.newBuilder().setPreVote(true));
@@ -203,6 +211,7 @@ final class Elector {
       sendVote(candidate, request, isGranted);
     }
     if (!isLogSufficient(request) && preElection == null && election == null) {
+      remainingDeferralTicks = 0;
       handleLeaderLoss();
     } else if (isGranted && preElection != null && !hasYielded && isBetter(candidate, request)) {
       // Avoids a split vote. Only once, because the rival may be unable to receive.
@@ -256,6 +265,10 @@ final class Elector {
     return (state.getTerm() == 0 ? rank == 0 : rank >= 0)
         && context.replicatedState().isComplete()
         && EntryIds.compare(state.getLastEntry(), getVoteFloor()) >= 0;
+  }
+
+  private boolean isCampaignDeferred() {
+    return remainingDeferralTicks > 0 && context.defersCampaign().getAsBoolean();
   }
 
   private EntryId getVoteFloor() {

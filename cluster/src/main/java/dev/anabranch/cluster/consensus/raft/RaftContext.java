@@ -18,6 +18,8 @@ import java.util.random.RandomGenerator;
  * @param allowsExclusion whether leaders apply {@link VoterExclusion}
  * @param isDiskSuspect whether the disk is empty, damaged or known to be a copy
  * @param placedNodes the nodes to which the group can have moved, once the site has named them
+ * @param defersCampaign whether another voter would be a better leader. It affects only the time of
+ *     a pre-election.
  */
 public record RaftContext(
     NodeId localNode,
@@ -29,4 +31,5 @@ public record RaftContext(
     boolean trustsDisks,
     BooleanSupplier allowsExclusion,
     BooleanSupplier isDiskSuspect,
-    Supplier<Optional<List<NodeId>>> placedNodes) {}
+    Supplier<Optional<List<NodeId>>> placedNodes,
+    BooleanSupplier defersCampaign) {}

@@ -23,6 +23,7 @@ final class ScriptedGroup implements NodeClock {
   private final List<Envelope> queuedMessages = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowNanos;
+  private boolean defersCampaigns;
 
   ScriptedGroup(int voterCount) {
     nodes = IntStream.range(0, voterCount).mapToObj(i -> new NodeId("east", "node-" + i)).toList();
@@ -75,7 +76,13 @@ final class ScriptedGroup implements NodeClock {
                 false,
                 () -> true,
                 () -> false,
-                () -> Optional.of(List.of())));
+                () -> Optional.of(List.of()),
+ () -> defersCampaigns));
+  }
+
+  /** Makes each replica expect another to campaign first. */
+  void deferCampaigns() {
+    defersCampaigns = true;
   }
 
   long proposeEntry(int index) {
