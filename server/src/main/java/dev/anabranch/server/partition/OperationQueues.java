@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.namespace.NamespaceShares;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.server.partition.cache.WorkflowCache;
 import dev.anabranch.server.partition.context.PartitionContext;
@@ -50,8 +51,11 @@ public final class OperationQueues {
   private final WorkflowWriter writer;
   private final WorkflowFailures failures;
   private final Map<WorkflowKey, WorkflowQueue> queues = new LinkedHashMap<>();
+  private final NamespaceShares operationCounts =
+      new NamespaceShares(
+          "queued requests of this namespace in this partition",
+          NamespaceShares.toCapacity(MAX_OPERATIONS_PER_PARTITION));
   private Consumer<WorkflowEntry> rebuildRequestHandler = _ -> {};
-  private int operationCount;
   private boolean running;
 
   /** The work of an operation. It must not throw, and its entry stays valid for the loop task. */
@@ -120,12 +124,12 @@ public final class OperationQueues {
   public <R> CompletableFuture<R> submitOperation(
       WorkflowKey key, List<String> inputIds, Action<R> action) {
     WorkflowQueue queue = queues.get(key);
-    ApiException refusal = findRefusal(queue);
+    ApiException refusal = findRefusal(key, queue);
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
     Operation<R> operation = new Operation<>(inputIds, action);
-    operationCount++;
+    getAccount(key).addAmount(1);
     if (queue != null) {
       queue.operations.add(operation);
     } else {
@@ -148,7 +152,7 @@ public final class OperationQueues {
         .forEach(queue -> failQueue(queue, Failures.createSessionClosedError()));
   }
 
-  private @Nullable ApiException findRefusal(@Nullable WorkflowQueue queue) {
+  private @Nullable ApiException findRefusal(WorkflowKey key, @Nullable WorkflowQueue queue) {
     if (!session.isOpen()) {
       return Failures.createSessionClosedError();
     }
@@ -157,12 +161,16 @@ public final class OperationQueues {
           ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW,
           "The workflow has " + queue.operations.size() + " queued requests.");
     }
-    if (operationCount >= MAX_OPERATIONS_PER_PARTITION) {
-      return Failures.createOverloadError(
-          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
-          "The partition has " + operationCount + " queued requests.");
+    try {
+      getAccount(key).requireCapacity();
+      return null;
+    } catch (ApiException refusal) {
+      return refusal;
     }
-    return null;
+  }
+
+  private NamespaceShares.Account getAccount(WorkflowKey key) {
+    return operationCounts.getAccount(key.namespaceId());
   }
 
   private void openQueue(WorkflowKey key, Operation<?> firstOperation) {
@@ -221,7 +229,7 @@ public final class OperationQueues {
         return;
       }
       queue.operations.remove();
-      operationCount--;
+      getAccount(queue.key).addAmount(-1);
       runOperation(operation, entry, operation.occurrences);
     }
     closeQueue(queue);
@@ -279,7 +287,7 @@ public final class OperationQueues {
   private void failQueue(WorkflowQueue queue, ApiException failure) {
     List<Operation<?>> operations = List.copyOf(queue.operations);
     queue.operations.clear();
-    operationCount -= operations.size();
+    getAccount(queue.key).addAmount(-operations.size());
     closeQueue(queue);
     operations.forEach(operation -> operation.result.completeExceptionally(failure));
   }
