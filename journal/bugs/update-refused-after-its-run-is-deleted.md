@@ -3,8 +3,21 @@
 - **Found by** the simulator, in 500 new seeds. `FinalRefusalInvariant` failed.
 - **Symptom.** An update completed under replication lag, and its call waited for a second site. Retention, of a few seconds, deleted the run. The call then got `FAILED_PRECONDITION`, which promises no effect.
 - **Cause.** The node repeated the call after the wait had timed out. The leader answered as for [a client's repeat of a deleted run's update](clients-9-update-of-deleted-run.md).
-- **Fix.** A call whose earlier attempt can have written gets `DATA_LOSS`: the result is gone, and the outcome is not a refusal.
-- **Test.** `DeletedUpdateResultTest.callThatHasAppliedTheUpdateIsNotRefused`.
-- **Open.** A client's own retry still gets `FAILED_PRECONDITION`, and the Java SDK retries `DATA_LOSS`, so its callers see that. The message names the deletion. Release 0.4.0 documents that code for a repeat,
-  so changing it would break programs that follow its manual. `retryIsNotRefused` is the expected failure. The next step is to keep an update's outcome with its ID until the tombstone is reclaimed.
-- **Cost.** None.
+- **First fix.** A call whose earlier attempt can have written got `DATA_LOSS`. A client's own retry still got `FAILED_PRECONDITION`, as the manual of release 0.4.0 said.
+- **Siblings.** These also denied an applied update:
+  - A retry that named a deleted run other than the first got `NOT_FOUND`. The tombstone has the update under the first run's ID, and nothing maps a deleted run to its chain.
+  - A poll for the result got `NOT_FOUND`. SDKs report that as the error of the update.
+  - A retry that named a deleted run got `FAILED_PRECONDITION` if a run with the update ID could have taken the update over from it.
+- **Fix.** All of them get `DATA_LOSS`. For a deleted run of an unknown chain, a retry is matched by its update ID, name and arguments, and a poll by its update ID in the last chain.
+- **Test.** `DeletedUpdateResultTest`. `FinalRefusalInvariant` no longer exempts an update whose run is deleted, which is why the simulator had missed the retries.
+- **Cost.** The error code changes, and SDKs repeat the call before they report it. A request that names an unknown run can get `DATA_LOSS` instead of `NOT_FOUND` if the workflow has had its update.
+- **Remains.** A poll has no arguments to match. One that names a deleted later run of a replaced chain gets `NOT_FOUND`, like any read of that run.
+
+## Options
+
+| Answer | Verdict |
+| --- | --- |
+| Keep the outcome until the tombstone is reclaimed | Rejected. A tombstone has no payloads, so a deletion would no longer erase an update's result. It would also keep up to 2,000 results per run for another 24 hours, and could not answer for runs that are already purged |
+| A completed update with a failure that names the deletion | Rejected. SDKs do not retry it, but they raise it as they raise a validator's rejection: `WorkflowUpdateFailedError` in Python, `WorkflowUpdateException` in Java. The manual says that a rejection has no effect, and a program that catches it would compensate or resend an update that has succeeded |
+| A status code that SDKs do not retry | None fits. `NOT_FOUND`, `ALREADY_EXISTS`, `INVALID_ARGUMENT` and `FAILED_PRECONDITION` promise no effect, and `PERMISSION_DENIED`, `UNAUTHENTICATED` and `UNIMPLEMENTED` imply it |
+| `DATA_LOSS` | Chosen. It is true, and no program mistakes it for a refusal. On real processes, the Python SDK reported it as an `RPCError` after 6 to 10 s. The Java SDK reported it as a `WorkflowServiceException` after 65 s |

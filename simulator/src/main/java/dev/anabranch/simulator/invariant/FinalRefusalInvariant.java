@@ -132,19 +132,16 @@ final class FinalRefusalInvariant implements Invariant {
     return effect.getCommitNanos() > refusal.startNanos();
   }
 
-  /** An update ID is valid in one chain of runs, and its outcome is deleted with its run. */
+  /** An update ID is valid in one chain of runs. */
   private static boolean isForgotten(
       ClientWrite write, StoredTransition effect, CallRecord refusal) {
-    String runId = effect.getTransition().getRunId();
     return write.kind() == ClientWrite.Kind.UPDATE
+        && write.runId().isEmpty()
         && effect.getTree().getWinningTip().getBranch().stream()
             .filter(transition -> transition.outranks(effect))
             .filter(transition -> transition.getCommitNanos() <= refusal.endNanos())
             .flatMap(transition -> transition.getRecords().stream())
-            .anyMatch(
-                record ->
-                    record.getRunDeleted().getRunId().equals(runId)
-                        || (write.runId().isEmpty() && opensOtherChain(record, effect)));
+            .anyMatch(record -> opensOtherChain(record, effect));
   }
 
   /** A reset of a run of an earlier chain replaces the chain of {@code effect}, as a start does. */

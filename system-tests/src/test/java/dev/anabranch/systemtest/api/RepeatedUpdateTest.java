@@ -241,7 +241,7 @@ class RepeatedUpdateTest {
         requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, runId)));
     scenario.runFor(Duration.ofSeconds(30));
 
-    assertFailsWith(Code.FAILED_PRECONDITION, () -> sendUpdate(update));
+    assertFailsWith(Code.DATA_LOSS, () -> sendUpdate(update));
   }
 
   @Test

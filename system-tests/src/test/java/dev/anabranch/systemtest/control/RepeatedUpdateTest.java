@@ -138,7 +138,7 @@ class RepeatedUpdateTest extends ThreeSiteFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, NOT_FOUND", "1, FAILED_PRECONDITION"})
+  @CsvSource({"0, NOT_FOUND", "1, DATA_LOSS"})
   void updateThatNamesADeletedChainDoesNotGetTheResultOfTheCurrentOne(
       int continuationCount, Code expectedCode) {
     String deletedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);

@@ -76,7 +76,7 @@ record UpdateHandlers(boolean isRepeatOnly) {
             });
   }
 
-  /** Throws {@code FAILED_PRECONDITION} if {@code run} has predecessors, and names no such one. */
+  /** Throws {@code DATA_LOSS} if {@code run} has predecessors, and names no such one. */
   private static boolean followsDeletedRun(RunState run, String deletedRunId, String updateId) {
     if (run.getRunId().equals(Runs.getFirstRunId(run))) {
       return false;
@@ -87,7 +87,7 @@ record UpdateHandlers(boolean isRepeatOnly) {
       return true;
     }
     throw new ApiException(
-        Code.FAILED_PRECONDITION,
+        Code.DATA_LOSS,
         "Run %s is deleted or has never existed. Run %s has an update with the ID %s, which it can have taken over from that run. Repeat the request without a run ID to get its result."
             .formatted(deletedRunId, run.getRunId(), updateId));
   }
@@ -98,17 +98,15 @@ record UpdateHandlers(boolean isRepeatOnly) {
     UpdateWaiter waiter =
         new UpdateWaiter(
             call, reference.getUpdateId(), request.getWaitPolicy().getLifecycleStage());
+    String runId = reference.getWorkflowExecution().getRunId();
     return waiter
-        .awaitUpdate(reference.getWorkflowExecution().getRunId())
+        .awaitUpdate(runId)
         .thenCompose(
             progress ->
                 progress instanceof UpdateProgress.Missing
-                    ? awaitUpdateOfChain(
-                        call,
-                        waiter,
-                        reference.getWorkflowExecution().getRunId(),
-                        reference.getUpdateId())
+                    ? awaitUpdateOfChain(call, waiter, runId, reference.getUpdateId())
                     : completedFuture(progress))
+        .exceptionallyCompose(failure -> checkPollRefusal(call, waiter, reference, failure))
         .thenApply(
             progress -> {
               UpdateWorkflowExecutionResponse response =
@@ -125,6 +123,41 @@ record UpdateHandlers(boolean isRepeatOnly) {
             });
   }
 
+  /** SDKs report the error of a poll as that of its update, which a deleted run can have taken. */
+  private static CompletableFuture<UpdateProgress> checkPollRefusal(
+      LeaderCall call, UpdateWaiter waiter, UpdateRef reference, Throwable failure) {
+    ApiException error = ApiException.fromFailure(failure);
+    if (error.getCode() != Code.NOT_FOUND) {
+      throw error;
+    }
+    String runId = reference.getWorkflowExecution().getRunId();
+    String updateId = reference.getUpdateId();
+    return awaitUpdateOfChain(call, waiter, runId, updateId)
+        .thenCompose(
+            progress ->
+                progress instanceof UpdateProgress.Missing && !runId.isEmpty()
+                    ? awaitUpdateOfChain(call, waiter, /* runId= */ "", updateId)
+                        .thenCompose(other -> filterByDeletedRun(call, other, runId))
+                    : completedFuture(progress))
+        .thenApply(progress -> new UpdateProgress.Found(progress.requireResponse(() -> error)));
+  }
+
+  /** Returns {@code progress} only if its run has taken the update over from {@code deletedRunId}. */
+  private static CompletableFuture<UpdateProgress> filterByDeletedRun(
+      LeaderCall call, UpdateProgress progress, String deletedRunId) {
+    if (!(progress instanceof UpdateProgress.Found found)) {
+      return completedFuture(progress);
+    }
+    UpdateRef reference = found.response().getUpdateRef();
+    return call.getPartition()
+        .readRun(call.getKey(), reference.getWorkflowExecution().getRunId())
+        .thenApply(
+            run ->
+                followsDeletedRun(run, deletedRunId, reference.getUpdateId())
+                    ? progress
+                    : new UpdateProgress.Missing());
+  }
+
   /** Waits for the update in whichever run of the chain of {@code runId} has taken it. */
   private static CompletableFuture<UpdateProgress> awaitUpdateOfChain(
       LeaderCall call, UpdateWaiter waiter, String runId, String updateId) {
@@ -139,7 +172,8 @@ record UpdateHandlers(boolean isRepeatOnly) {
 
   /**
    * {@code NOT_FOUND} denies an effect, so it stands only if the named chain never took the update.
-   * A request with a random ID that names none can have reached any chain.
+   * A request with a random ID that names none can have reached any chain, and so can one that names
+   * a deleted run, whose chain is unknown.
    */
   private static CompletableFuture<UpdateWorkflowExecutionResponse> checkRefusal(
       LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
@@ -168,8 +202,11 @@ record UpdateHandlers(boolean isRepeatOnly) {
                         .readRunOrItsId(runId)
                         .thenCompose(
                             run ->
-                                waiter.awaitEqualUpdate(
-                                    request.getRequest(), canReachAnyChain ? null : run, missing))
+                                run.hasStart() || request.getWorkflowExecution().getRunId().isEmpty()
+                                    ? waiter.awaitEqualUpdate(
+                                    request.getRequest(), canReachAnyChain ? null : run, missing)
+                                    : waiter.awaitEqualUpdate(request.getRequest(), /* run= */ null, missing)
+                                        .thenCompose(equal -> filterByDeletedRun(call, equal, runId)))
                     : completedFuture(progress))
         .thenApply(progress -> progress.requireResponse(() -> error));
   }

@@ -161,11 +161,11 @@ final class UpdateWaiter {
             : failure);
   }
 
-  /** A refusal would deny an effect that an earlier attempt of this call can have had. */
+  /** A refusal would deny an effect that the update has had. */
   ApiException createDeletedRunError() {
     return new ApiException(
-        call.isRetry() ? Code.DATA_LOSS : Code.FAILED_PRECONDITION,
-        "Update %s was sent to an earlier run of this workflow. That run and the update's result have been deleted."
+        Code.DATA_LOSS,
+        "Update %s was accepted by a run of this workflow, and does not run again. That run and the update's result have been deleted."
             .formatted(updateId));
   }
 
