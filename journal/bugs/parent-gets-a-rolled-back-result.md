@@ -1,15 +1,30 @@
-# After `declare-lost`, a parent got the result of its child's losing branch (open)
+# After `declare-lost`, a parent got the result of its child's losing branch
 
 - **Found by** a tester (a model), on real processes: 13 of 274 child results in a run with three declarations.
 - **Symptom.** The parent's history has one result, and the child's has another, or the child is still open.
 - **Cause.** Both workflows had forked. `RolledBackMessages` re-injected the result from the parent's losing branch, because a child whose tail wins does not send it again. It did not ask whether that tail had won.
-- **An attempt, in 2a26ae7b, which is undone.** After a loss of confirmed history, the parent asks the child, with the message that a reset parent uses. A closed child replies with its result, and an open one sends it later.
-  The rolled-back result is used only if the child no longer exists.
-- **Failed attempt.** With only that request, the parent waited for ever if the child's tail arrived later: it closed the child and removed the result from its outbox.
-  The request now waits for the child's own tail. If that stalls, it writes to the open child, so that the tail loses and the child closes again.
-- **Why it is undone.** The request is asynchronous, so a later signal overtook a valid result: a tester (a model) saw 10 of 10 parents refund a shipment that they had invoiced. That is no better than the bug, and more likely.
-  The next step is that request, with the later inputs kept pending until its reply.
-- **Test.** `RolledBackChildResultTest.parentGetsTheResultOfTheChildsWinningBranch` is an expected failure. The cases with delayed tails guard against the failed attempt.
+- **Fix.** The result stays a pending input until the child's partition has said whether its winning branch has that close (`ChildResultChecks`, `ChildCloseCheck`). The check only reads.
+
+  | The child's winning branch | The parent |
+  | --- | --- |
+  | Has the close, or has deleted the child | Gets the result in its original position |
+  | Lacks it, and the child's tail can still win | Keeps the result and the later inputs pending |
+  | Lacks it otherwise | Sends the request that a reset parent uses, and re-injects the later inputs. A closed child replies with its result, and an open one sends it later |
+
+- **Why no input waits without end.** The wait depends on replication alone. It never includes the child's code, so a child can wait for a signal that the parent sends only after the later input.
+  It ends when the tail has arrived, when the new site writes to the child, after 5 minutes without an entry of that tail, or when the parent tries to close. All children of a partition share the timeout.
+  A partition without a leader delays it until that partition has one.
+- **Failed attempts.**
+  1. Only the request. The parent waited for ever if the child's tail arrived later: it closed the child and removed the result from its outbox.
+     The request now waits for the child's own tail. If that stalls, it writes to the open child, so that the tail loses and the child closes again.
+  2. That request without the check (2a26ae7b, undone in 580d537a). It is asynchronous, so a later signal overtook a valid result: a tester (a model) saw 10 of 10 parents refund a shipment that they had invoiced.
+     It also rolled back a child whose partition had not begun to receive its tail, because a tail that has been idle since the loss counts as stalled.
+- **Rejected.** Keeping the later inputs pending until the request's reply. That reply waits for confirmations and for lag windows, which have no bound, and it does not prevent the child's rollback.
+- **Test.** `RolledBackChildResultTest`. `parentGetsTheResultOfTheChildsWinningBranch` failed without the fix. `laterSignalFollowsTheResult` and `laterSignalStopsWaitingForAStalledTail` failed with the second attempt.
+  On real processes, with a Python worker, 20 of 20 parents of a forked child had the rolled-back result before the fix, and none after it. The 20 parents of other children had the result before the later signal in both runs.
+  The result and that signal shared a workflow task in both runs, so the Python code saw the signal first. That is a separate bug: a re-injected signal can share a task with the result before it.
+- **Cost.** One call between partitions and one transition for each such result. A signal that followed it can wait for the child's tail, and for 5 minutes if that stalls. Nothing new is stored.
+  A node of an earlier release cannot answer, so the parent sends the request at once.
 - **Remains.** If only the child's close rolls back, the parent's winning branch already has the result, and its code has run. Each workflow ID chooses its branch alone, and the last site must write before it knows either tail.
   The two can then agree in two ways. Discarding the child's new branch undoes what the last site has acknowledged, such as a termination. Discarding the parent's tail
   undoes its later steps and messages, and so those of every workflow that it has affected. The second is conceivable, and was not tried. `parentHasNoResultOfAChildWhoseCloseHasRolledBack` is an expected failure.

@@ -81,6 +81,22 @@ final class ChildResultEvents {
     return event.build();
   }
 
+  /** Returns the run of the child whose close has caused {@code result}. */
+  static WorkflowExecution getExecution(HistoryEvent result) {
+    return switch (result.getEventType()) {
+      case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED ->
+          result.getChildWorkflowExecutionCompletedEventAttributes().getWorkflowExecution();
+      case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_FAILED ->
+          result.getChildWorkflowExecutionFailedEventAttributes().getWorkflowExecution();
+      case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_CANCELED ->
+          result.getChildWorkflowExecutionCanceledEventAttributes().getWorkflowExecution();
+      case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TIMED_OUT ->
+          result.getChildWorkflowExecutionTimedOutEventAttributes().getWorkflowExecution();
+      default ->
+          result.getChildWorkflowExecutionTerminatedEventAttributes().getWorkflowExecution();
+    };
+  }
+
   static HistoryEvent createTerminatedEvent(
       String namespaceId, String namespaceName, WorkflowExecution execution, WorkflowType type) {
     return HistoryEvent.newBuilder()

@@ -5,6 +5,8 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECU
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED;
 import static io.temporal.api.enums.v1.StartChildWorkflowExecutionFailedCause.START_CHILD_WORKFLOW_EXECUTION_FAILED_CAUSE_WORKFLOW_ALREADY_EXISTS;
 
+import dev.anabranch.protocol.outbox.CheckResultRequest;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
@@ -16,6 +18,7 @@ import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.ChildStart;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -111,6 +114,51 @@ public final class ChildResults {
     return true;
   }
 
+  /**
+   * Asks the child for its result, because {@code result} can be from a branch of the child that
+   * has lost. The parent uses {@code result} only if the child no longer exists.
+   */
+  public static void requestResult(Decision decision, HistoryEvent result, InputReceipt receipt) {
+    PendingChild child = findChild(decision, receipt.getChildMessageId());
+    if (child == null) {
+      return;
+    }
+    if (child.getRunId().isEmpty()) {
+      EventBuffer.addEvent(decision, createStartedEvent(decision, child));
+      WorkflowTaskScheduler.notifyWorkflow(decision);
+    }
+    HistoryEvent.Builder initiated =
+        HistoryEvent.newBuilder().setEventId(child.getInitiatedEventId());
+    initiated
+        .getStartChildWorkflowExecutionInitiatedEventAttributesBuilder()
+        .setWorkflowId(child.getWorkflowId())
+        .setWorkflowType(getType(child));
+    ChildCommandHandler.enqueueStart(
+        decision,
+        child.getMessageId(),
+        initiated.build(),
+        ChildStart.newBuilder().setAdoptOnly(true).setRecordedResultEvent(result));
+  }
+
+  /** Returns whether {@code input} is the result of a child that the current run waits for. */
+  public static boolean isAwaitedResult(Decision decision, WorkflowInput input) {
+    return EventReferences.isChildOutcome(input.getEvent())
+        && !isLostChildReceipt(input.getReceipt())
+        && findChild(decision, input.getReceipt().getChildMessageId()) != null;
+  }
+
+  /** Returns the request that asks the child whether {@code result} is on its winning branch. */
+  public static CheckResultRequest createResultCheck(String namespaceId, WorkflowInput result) {
+    WorkflowExecution child = ChildResultEvents.getExecution(result.getEvent());
+    return CheckResultRequest.newBuilder()
+        .setNamespaceId(namespaceId)
+        .setWorkflowId(child.getWorkflowId())
+        .setStartMessageId(result.getReceipt().getChildMessageId())
+        .setRunId(child.getRunId())
+        .setInputId(result.getReceipt().getInputId())
+        .build();
+  }
+
   /** Returns whether {@code record} holds a result that a child has sent, awaited or not. */
   public static boolean isResultRecord(TransitionRecord record) {
     String startId = record.getInput().getChildMessageId();
@@ -120,7 +168,8 @@ public final class ChildResults {
         && !isLostChildReceipt(record.getInput());
   }
 
-  private static boolean isLostChildReceipt(InputReceipt receipt) {
+  /** Returns whether {@code receipt} reports that the start of a child has rolled back. */
+  public static boolean isLostChildReceipt(InputReceipt receipt) {
     String messageId = MessageIds.forLostChild(receipt.getChildMessageId());
     return receipt.getInputId().equals(InputIds.forMessage(messageId));
   }

@@ -20,9 +20,10 @@ public final class RolledBackMessages {
    * Returns whether it has appended a record with {@code receipt}.
    *
    * @param input any message but a signal, or the initiation of a child
+   * @param canSenderHaveLost whether confirmed history of the sender can have rolled back
    */
   public static boolean reinjectMessage(
-      Decision decision, WorkflowInput input, InputReceipt receipt) {
+      Decision decision, WorkflowInput input, InputReceipt receipt, boolean canSenderHaveLost) {
     HistoryEvent event = input.getEvent();
     if (event.hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
       Orphans.recordOrphan(decision, input);
@@ -33,6 +34,10 @@ public final class RolledBackMessages {
       return false;
     }
     if (!receipt.getChildMessageId().isEmpty()) {
+      if (canSenderHaveLost && !ChildResults.isLostChildReceipt(receipt)) {
+        ChildResults.requestResult(decision, event, receipt);
+        return false;
+      }
       return ChildResults.deliverResult(decision, event, receipt);
     }
     RunState run = decision.getRun();

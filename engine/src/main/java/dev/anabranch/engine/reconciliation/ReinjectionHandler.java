@@ -5,6 +5,7 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
+import dev.anabranch.engine.child.ChildResults;
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.history.TransitionIds;
@@ -171,9 +172,31 @@ public final class ReinjectionHandler {
           ? INPUT_DISPOSITION_DELIVERED
           : recordUndelivered(decision, input, INPUT_DISPOSITION_LATE);
     }
-    return RolledBackMessages.reinjectMessage(decision, input, copyReceipt(input))
+    return RolledBackMessages.reinjectMessage(
+            decision, input, copyReceipt(input), originVersion < lossVersion)
         ? INPUT_DISPOSITION_DELIVERED
         : recordUndelivered(decision, input, INPUT_DISPOSITION_REFUSED);
+  }
+
+  /**
+   * Returns whether {@code input} is an awaited result whose child can have rolled back. {@link
+   * #reinjectInput} replaces it by a request to the child, which later inputs overtake.
+   */
+  public static boolean requiresResultCheck(
+      Decision decision, WorkflowInput input, long lossVersion) {
+    InputReceipt receipt = input.getReceipt();
+    return receipt.getOriginId().getFailoverVersion() < lossVersion
+        && receipt.getDisposition() != INPUT_DISPOSITION_DISCARDED
+        && ChildResults.isAwaitedResult(decision, input);
+  }
+
+  /** Delivers a result that {@link #requiresResultCheck}, and that is on the child's winner. */
+  public static InputDisposition reinjectCheckedResult(Decision decision, WorkflowInput result) {
+    WorkflowTaskFailures.replaceTaskOfEarlierVersion(
+        decision, result.getReceipt().getOriginId().getFailoverVersion());
+    return ChildResults.deliverResult(decision, result.getEvent(), copyReceipt(result))
+        ? INPUT_DISPOSITION_DELIVERED
+        : recordUndelivered(decision, result, INPUT_DISPOSITION_REFUSED);
   }
 
   /** The signal of a request that terminates the open run is part of a control operation. */

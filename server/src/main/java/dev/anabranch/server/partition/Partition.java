@@ -123,4 +123,7 @@ public interface Partition {
    * factory.
    */
   void setDeadlineHandler(Consumer<WorkflowTransaction> handler);
+
+  /** Call it from the service's factory. */
+  void setChildResultChecker(ChildResultChecker checker);
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.protocol.outbox.CheckResultResponse;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
@@ -58,6 +59,8 @@ public final class WorkflowStore implements Partition {
   private final ReadLimiter rebuildLimiter;
   private final RunDeletions deletions = new RunDeletions(this);
   private PendingInputDrainer pendingInputDrainer = _ -> CompletableFuture.allOf();
+  private ChildResultChecker childResultChecker =
+      _ -> CompletableFuture.completedFuture(CheckResultResponse.getDefaultInstance());
 
   public WorkflowStore(
       LeaderSession session,
@@ -202,6 +205,15 @@ public final class WorkflowStore implements Partition {
   @Override
   public PendingInputDrainer getPendingInputDrainer() {
     return pendingInputDrainer;
+  }
+
+  public ChildResultChecker getChildResultChecker() {
+    return childResultChecker;
+  }
+
+  @Override
+  public void setChildResultChecker(ChildResultChecker checker) {
+    childResultChecker = checker;
   }
 
   public void setPendingInputDrainer(PendingInputDrainer drainer) {

@@ -3,6 +3,8 @@ package dev.anabranch.systemtest.children;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCELED;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,6 +30,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RolledBackChildResultTest extends ThreeSiteFixture {
   private static final int PARENT_PARTITION = 0;
   private static final int CHILD_PARTITION = 1;
+  private static final Step RUN_CHILD = new Step.RunChild(List.of(AWAIT_RELEASE));
+  private static final String RESULT = "result";
 
   private final String parentId;
   private final String childId;
@@ -47,9 +52,6 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The parent gets the result that the child's losing branch had sent",
-      withExceptions = AssertionError.class)
   void parentGetsTheResultOfTheChildsWinningBranch() {
     completeChildWithoutWest();
     forkParent();
@@ -71,11 +73,7 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
     completeChildWithoutWest();
     forkParent();
 
-    scenario.healFaults();
-    NodeId childLeader = getWestLeader(CHILD_PARTITION);
-    assertThat(getWestLeader(PARENT_PARTITION)).isNotEqualTo(childLeader);
-    NetworkFault cut =
-        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchNode(childLeader)));
+    NetworkFault cut = returnSitesWithoutChildTail();
     scenario.runFor(Duration.ofSeconds(delaySeconds));
     cut.heal();
     DeclaredLoss.returnLostSites(scenario);
@@ -83,6 +81,79 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
 
     west.getClient().awaitResult(parentId);
     assertThat(listCompletionEvents()).hasSize(1);
+    finishScenario();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "60, false", "0, true", "60, true"})
+  void laterSignalFollowsTheResult(int delaySeconds, boolean isChildDeleted) {
+    completeChildAndSignalParent();
+    if (isChildDeleted) {
+      deleteRun(east, childId, "");
+      scenario.runFor(Duration.ofSeconds(5));
+    }
+    forkParent();
+
+    NetworkFault cut = returnSitesWithoutChildTail();
+    scenario.runFor(Duration.ofSeconds(delaySeconds));
+    cut.heal();
+    DeclaredLoss.returnLostSites(scenario);
+
+    assertThat(listParentInputs()).containsExactly("rival", RESULT, "later");
+    finishScenario();
+  }
+
+  /** The child stays open until the test releases it, which a parent can do after its signal. */
+  @Test
+  void laterSignalDoesNotWaitForAChildThatHasForked() {
+    completeChildAndSignalParent();
+    forkParent();
+    west.getClient().signalWorkflow(childId, "rival");
+
+    returnSitesWithoutChildTail();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(listParentInputs()).containsExactly("rival", "later");
+    DeclaredLoss.returnLostSites(scenario);
+    west.startWorker();
+    west.getClient().awaitResult(parentId);
+    assertThat(listParentInputs()).containsExactly("rival", "later", RESULT);
+    finishScenario();
+  }
+
+  @Test
+  void laterSignalStopsWaitingForAStalledTail() {
+    completeChildAndSignalParent();
+    forkParent();
+
+    returnSitesWithoutChildTail();
+    scenario.runFor(Duration.ofMinutes(4));
+    assertThat(listParentInputs()).containsExactly("rival");
+    scenario.runFor(Duration.ofMinutes(2));
+
+    assertThat(listParentInputs()).containsExactly("rival", "later");
+    DeclaredLoss.returnLostSites(scenario);
+    west.startWorker();
+    west.getClient().awaitResult(parentId);
+    assertThat(listParentInputs()).containsExactly("rival", "later", RESULT);
+    finishScenario();
+  }
+
+  @Test
+  void parentDoesNotCloseBeforeASignalThatWaitsForTheChildsTail() {
+    completeChildAndSignalParent();
+    forkParent();
+    returnSitesWithoutChildTail();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    west.getClient()
+        .call(
+            getRequestCancelWorkflowExecutionMethod(),
+            scenario.getRequests().createCancel(parentId));
+    west.startWorker();
+    west.getClient().awaitEvents(parentId, EVENT_TYPE_WORKFLOW_EXECUTION_CANCELED, 1);
+
+    assertThat(listParentInputs()).contains("later");
     finishScenario();
   }
 
@@ -114,14 +185,46 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
   }
 
   private void completeChildWithoutWest() {
+    releaseChildWithoutWest(RUN_CHILD);
+    east.getClient().awaitResult(parentId);
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void completeChildAndSignalParent() {
+    releaseChildWithoutWest(RUN_CHILD, new Step.AwaitSignal("later"));
+    east.getClient().awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+    east.getClient().signalWorkflow(parentId, "later");
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void releaseChildWithoutWest(Step... parentSteps) {
     east.startWorker();
-    east.getClient().startWorkflow(parentId, new Step.RunChild(List.of(AWAIT_RELEASE)));
+    east.getClient().startWorkflow(parentId, parentSteps);
     east.getClient().awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
     scenario.runFor(Duration.ofSeconds(15));
     DeclaredLoss.holdReplicationTo(scenario, west.getName());
     east.getClient().signalWorkflow(childId, "release");
-    east.getClient().awaitResult(parentId);
-    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private NetworkFault returnSitesWithoutChildTail() {
+    scenario.healFaults();
+    NodeId childLeader = getWestLeader(CHILD_PARTITION);
+    assertThat(getWestLeader(PARENT_PARTITION)).isNotEqualTo(childLeader);
+    return scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(Route.matchNode(childLeader)));
+  }
+
+  /** Returns the names of the parent's signals, and {@link #RESULT} for the child's completion. */
+  private List<String> listParentInputs() {
+    return west.getClient().getHistory(parentId, "").stream()
+        .map(
+            event ->
+                event.hasChildWorkflowExecutionCompletedEventAttributes()
+                    ? RESULT
+                    : event.getWorkflowExecutionSignaledEventAttributes().getSignalName())
+        .filter(name -> !name.isEmpty())
+        .toList();
   }
 
   /** Lets the check of pending children finish, which finds the child open. */

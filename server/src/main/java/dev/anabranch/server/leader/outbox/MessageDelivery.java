@@ -137,10 +137,13 @@ final class MessageDelivery {
 
   /**
    * A message waits for the rest of a tail that its target has begun to receive. One that was
-   * stranded itself also waits for a tail that has not begun, since it arrives ahead of many.
+   * stranded itself also waits for a tail that has not begun, since it arrives ahead of many. So
+   * does the request for a child's result, if the tail can have the close that the parent once saw.
    */
   private boolean awaitsTail(WorkflowTransaction update) {
-    return update.awaitsOwnTail() || update.awaitsWinningTail(request.getStrandedVersion());
+    return update.awaitsOwnTail()
+        || update.awaitsWinningTail(request.getStrandedVersion())
+        || update.awaitsWinningTail(message.getChildStart().getRecordedResultEvent().getVersion());
   }
 
   /**
@@ -266,6 +269,10 @@ final class MessageDelivery {
     boolean hadOpenRun = decision.hasOpenRun();
     boolean canTailWin = update.canTailWin();
     MessageReply reply = receiveMessage(update, closedRun);
+    if (hadOpenRun && canTailWin && message.getChildStart().hasRecordedResultEvent()) {
+      // A child that a later tail closed would not send its result again.
+      decision.claimVersion();
+    }
     if (MessageReceiver.isStop(message)) {
       reply = completeStop(update, reply, hadOpenRun, canTailWin);
     } else if (isTerminatingStart() && decision.hasRecords()) {

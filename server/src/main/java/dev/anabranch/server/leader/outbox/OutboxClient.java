@@ -1,5 +1,7 @@
 package dev.anabranch.server.leader.outbox;
 
+import dev.anabranch.protocol.outbox.CheckResultRequest;
+import dev.anabranch.protocol.outbox.CheckResultResponse;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -44,8 +46,17 @@ final class OutboxClient {
           TrafficClass.DATA,
           CheckChildRequest.parser(),
           CheckChildResponse.parser());
+  static final PeerMethod<CheckResultRequest, CheckResultResponse> CHECK_RESULT =
+      new PeerMethod<>(
+          "outbox.CheckResult",
+          TrafficClass.DATA,
+          CheckResultRequest.parser(),
+          CheckResultResponse.parser());
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
+
+  /** The completion of a workflow task can wait for this call. */
+  private static final Duration RESULT_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   private final Topology topology;
   private final GroupRouter router;
@@ -80,6 +91,13 @@ final class OutboxClient {
             .setWorkflowId(child.getWorkflowId())
             .setStartMessageId(child.getMessageId());
     return callTarget(namespaceId, child.getWorkflowId(), CHECK_CHILD, request.build());
+  }
+
+  CompletableFuture<CheckResultResponse> checkResult(CheckResultRequest request) {
+    WorkflowKey child = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
+    GroupId group = child.getGroupId(topology.getPartitionCount());
+    return router.callLeader(
+        topology.getLocalNode().site(), group, CHECK_RESULT, request, RESULT_CHECK_TIMEOUT);
   }
 
   /** Returns the status of each partition of this site, by index. */

@@ -27,6 +27,13 @@ public final class OutboxModule {
         .attachService(
             partition -> new PendingChildCheck(partition, client, partitionHost.getDirectory()))
         .register(OutboxClient.CHECK_CHILD, PendingChildCheck::checkChild);
+    partitionHost
+        .attachService(
+            partition -> {
+              partition.setChildResultChecker(client::checkResult);
+              return new ChildCloseCheck(partition, partitionHost.getDirectory(), runtime.getClock());
+            })
+        .register(OutboxClient.CHECK_RESULT, ChildCloseCheck::checkResult);
     endpoint.register(
         OutboxClient.DELIVER_MESSAGE,
         (dispatcher, request) ->

@@ -214,7 +214,7 @@ final class PendingChildCheck implements GroupLeader {
         lossVersion);
   }
 
-  private static long countEntriesBefore(List<Watermark> watermarks, long version) {
+  static long countEntriesBefore(List<Watermark> watermarks, long version) {
     return watermarks.stream()
         .filter(watermark -> watermark.getFailoverVersion() < version)
         .mapToLong(Watermark::getSequence)

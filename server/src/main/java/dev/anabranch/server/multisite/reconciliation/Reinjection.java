@@ -35,6 +35,7 @@ final class Reinjection {
   private final WorkflowStore store;
   private final PendingInputs pendingInputs;
   private final SignalHolds holds;
+  private final ChildResultChecks resultChecks;
   private final WorkflowKey key;
   private final boolean precedesClose;
   private final EndAction endAction;
@@ -72,6 +73,7 @@ final class Reinjection {
     this.store = store;
     this.pendingInputs = pendingInputs;
     this.holds = holds;
+    this.resultChecks = new ChildResultChecks(store, key, /* canWait= */ !precedesClose);
     this.key = key;
     this.endAction = endAction;
   }
@@ -204,6 +206,7 @@ final class Reinjection {
                         absentInputs,
                         history,
                         precedesClose,
+                        resultChecks,
                         signal -> holds.tryHoldSignal(entry, update, signal)));
     // A switch that loses only these copies also writes their rows again.
     knownTipId = entry.getTree().getWinningTipId();
@@ -213,12 +216,13 @@ final class Reinjection {
       return decision.thenCombine(finishPage(entry, lookup, page), (_, step) -> step);
     }
     holds.deferOutcomes(entry);
-    return decision.thenApply(
+    return decision.thenCompose(
         outcome ->
             switch (outcome) {
-              case COMPLETED -> Step.READ_PAGE;
-              case REQUIRES_HISTORY -> Step.READ_PAGE_AND_HISTORY;
-              case BUFFER_FULL, HELD -> Step.FINISH;
+              case COMPLETED -> completedFuture(Step.READ_PAGE);
+              case REQUIRES_HISTORY -> completedFuture(Step.READ_PAGE_AND_HISTORY);
+              case REQUIRES_RESULT_CHECK -> resultChecks.checkResult(remainingInputs.getFirst()).thenApply(_ -> Step.READ_PAGE);
+              case BUFFER_FULL, HELD -> completedFuture(Step.FINISH);
             });
   }
 

@@ -35,6 +35,8 @@ final class ReinjectionDecision {
     COMPLETED,
     /** The next input reopens the current run, and needs its events. */
     REQUIRES_HISTORY,
+    /** The next input is the result of a child, which {@link ChildResultChecks} must ask. */
+    REQUIRES_RESULT_CHECK,
     /** The next input would fail the workflow task that is closing the chain. */
     BUFFER_FULL,
     /** The next input is a signal that {@link SignalHolds} keeps pending. */
@@ -54,6 +56,7 @@ final class ReinjectionDecision {
       List<WorkflowInput> inputs,
       @Nullable RunHistory history,
       boolean precedesClose,
+      ChildResultChecks resultChecks,
       Predicate<WorkflowInput> holdCheck) {
     Decision decision = update.getDecision();
     WorkflowKey key = update.getKey();
@@ -78,6 +81,10 @@ final class ReinjectionDecision {
         }
         closedRun = history.toResetBase();
       }
+      boolean requiresCheck = ReinjectionHandler.requiresResultCheck(decision, input, lossVersion);
+      if (requiresCheck && !resultChecks.isChecked(input)) {
+        return Outcome.REQUIRES_RESULT_CHECK;
+      }
       boolean isOrdered = !precedesClose && ReinjectionHandler.isClientSignal(input);
       if (isOrdered && holdCheck.test(input)) {
         return Outcome.HELD;
@@ -95,6 +102,7 @@ final class ReinjectionDecision {
         update.permitRollbackOfStart();
       }
       InputDisposition disposition =
+          requiresCheck && resultChecks.isPresent(input) ? ReinjectionHandler.reinjectCheckedResult(decision, input) :
           ReinjectionHandler.reinjectInput(
               decision, input, update::findInput, closedRun, lossVersion);
       boolean hasReadHistory = !closedRun.events().isEmpty();
