@@ -23,3 +23,13 @@ A partition whose lag has reached half of the limit at every standby now has pri
 
 **Open.** The lag no longer grows, but it passes the limit of 5 s for seconds, and one of those three runs failed the scenario's bound of 7 s. The limit and the priority consider only a partition's best standby,
 and the scenario needs one standby that is within the bound in all partitions. The next step is to hold tasks by the site's lag at each standby, which partitions do not know. `ManyPartitionsLagLimitTest` is expected to fail.
+
+Two small changes of the priority were tried in the simulator, and neither was kept. The table has the longest lag in seconds, against a limit of 5.
+
+| Priority in a namespace with a lag limit | 12 partitions on three nodes | 6 on three | 2 on one |
+| --- | --- | --- | --- |
+| As it is | 6.5 | 4.3 | 4.9 |
+| For each stream that is at half of the limit, whatever the other standby has | 7.7 | 4.8 | 8.0 |
+| None, not even for control operations | 6.0 | 3.3 | 3.4 |
+
+The excess remains without any priority, so that is not its only cause.
