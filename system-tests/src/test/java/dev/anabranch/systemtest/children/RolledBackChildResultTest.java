@@ -184,6 +184,56 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
     assertThat(listCompletionEvents()).hasSize(isChildClosed ? 1 : 0);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The parent's partition had replicated the result, and the child's lacks the close",
+      withExceptions = AssertionError.class)
+  void parentHasNoResultOfAChildWhoseCloseIsLost() {
+    startReplicatedParent(RUN_CHILD);
+    scenario
+        .getNetwork()
+        .holdFrames(Route.matchReplication().and(Route.matchNode(getWestLeader(CHILD_PARTITION))));
+    east.getClient().signalWorkflow(childId, "release");
+    west.getClient().awaitResult(parentId);
+
+    DeclaredLoss.declareOtherSitesLost(scenario, west.getName());
+    west.getClient().terminateWorkflow(childId);
+    scenario.runFor(Duration.ofSeconds(60));
+
+    assertThat(listCompletionEvents()).isEmpty();
+  }
+
+  @Test
+  void tailsOfAParentAndItsChildWinIfNobodyHasWrittenToThem() {
+    completeChildWithoutWest();
+    DeclaredLoss.declareOtherSitesLost(scenario, west.getName());
+    scenario.runFor(Duration.ofSeconds(15));
+
+    DeclaredLoss.returnLostSites(scenario);
+
+    assertThat(listRollbacks(west)).isEmpty();
+    assertThat(listCompletionEvents()).hasSize(1);
+    finishScenario();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The result and the signal are re-injected for one workflow task",
+      withExceptions = AssertionError.class)
+  void laterSignalDoesNotShareTheTaskOfTheResult() {
+    completeChildAndSignalParent();
+    forkParent();
+    west.startWorker();
+
+    DeclaredLoss.returnLostSites(scenario);
+
+    assertThat(
+            west.getClient().getHistory(parentId, "").stream()
+                .dropWhile(event -> !event.hasChildWorkflowExecutionCompletedEventAttributes())
+                .takeWhile(event -> !event.hasWorkflowExecutionSignaledEventAttributes()))
+        .anyMatch(HistoryEvent::hasWorkflowTaskStartedEventAttributes);
+  }
+
   private void completeChildWithoutWest() {
     releaseChildWithoutWest(RUN_CHILD);
     east.getClient().awaitResult(parentId);
@@ -197,11 +247,15 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(5));
   }
 
-  private void releaseChildWithoutWest(Step... parentSteps) {
+  private void startReplicatedParent(Step... parentSteps) {
     east.startWorker();
     east.getClient().startWorkflow(parentId, parentSteps);
     east.getClient().awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
     scenario.runFor(Duration.ofSeconds(15));
+  }
+
+  private void releaseChildWithoutWest(Step... parentSteps) {
+    startReplicatedParent(parentSteps);
     DeclaredLoss.holdReplicationTo(scenario, west.getName());
     east.getClient().signalWorkflow(childId, "release");
   }
