@@ -92,8 +92,7 @@ final class ChildResultEvents {
           result.getChildWorkflowExecutionCanceledEventAttributes().getWorkflowExecution();
       case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TIMED_OUT ->
           result.getChildWorkflowExecutionTimedOutEventAttributes().getWorkflowExecution();
-      default ->
-          result.getChildWorkflowExecutionTerminatedEventAttributes().getWorkflowExecution();
+      default -> result.getChildWorkflowExecutionTerminatedEventAttributes().getWorkflowExecution();
     };
   }
 

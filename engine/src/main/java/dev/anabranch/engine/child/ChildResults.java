@@ -5,8 +5,6 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECU
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED;
 import static io.temporal.api.enums.v1.StartChildWorkflowExecutionFailedCause.START_CHILD_WORKFLOW_EXECUTION_FAILED_CAUSE_WORKFLOW_ALREADY_EXISTS;
 
-import dev.anabranch.protocol.outbox.CheckResultRequest;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
@@ -16,12 +14,14 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.outbox.CheckResultRequest;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.ChildStart;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.common.v1.WorkflowType;

@@ -5,9 +5,9 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
-import dev.anabranch.engine.child.ChildResults;
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChainOrigins;
+import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.message.RolledBackMessages;
 import dev.anabranch.engine.request.RequestTable;

@@ -1,9 +1,9 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.protocol.outbox.CheckResultResponse;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
+import dev.anabranch.protocol.outbox.CheckResultResponse;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.cache.HeadWriter;

@@ -1,23 +1,23 @@
 package dev.anabranch.systemtest.control;
 
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ADMITTED;
-import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
 import static dev.anabranch.simulator.client.RequestFactory.createExecution;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ADMITTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getResetWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
-import io.grpc.MethodDescriptor;
-import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.worker.Step;
 import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,9 @@ final class DeletedUpdateResultTest extends ThreeSiteFixture {
             ? startReplicatedWithWorker(AWAIT_RELEASE, new Step.ContinueAsNew(), AWAIT_RELEASE)
             : startReplicatedWithWorker(AWAIT_RELEASE);
     UpdateWorkflowExecutionRequest request =
-        createRequest(namesRun ? runId : "").setFirstExecutionRunId(namesChain ? runId : "").build();
+        createRequest(namesRun ? runId : "")
+            .setFirstExecutionRunId(namesChain ? runId : "")
+            .build();
     east.getClient().call(getUpdateWorkflowExecutionMethod(), request);
     sendSignal(east, "release");
     scenario.runFor(Duration.ofSeconds(30));

@@ -142,7 +142,9 @@ record UpdateHandlers(boolean isRepeatOnly) {
         .thenApply(progress -> new UpdateProgress.Found(progress.requireResponse(() -> error)));
   }
 
-  /** Returns {@code progress} only if its run has taken the update over from {@code deletedRunId}. */
+  /**
+   * Returns {@code progress} only if its run has taken the update over from {@code deletedRunId}.
+   */
   private static CompletableFuture<UpdateProgress> filterByDeletedRun(
       LeaderCall call, UpdateProgress progress, String deletedRunId) {
     if (!(progress instanceof UpdateProgress.Found found)) {
@@ -172,8 +174,8 @@ record UpdateHandlers(boolean isRepeatOnly) {
 
   /**
    * {@code NOT_FOUND} denies an effect, so it stands only if the named chain never took the update.
-   * A request with a random ID that names none can have reached any chain, and so can one that names
-   * a deleted run, whose chain is unknown.
+   * A request with a random ID that names none can have reached any chain, and so can one that
+   * names a deleted run, whose chain is unknown.
    */
   private static CompletableFuture<UpdateWorkflowExecutionResponse> checkRefusal(
       LeaderCall call, UpdateWorkflowExecutionRequest request, Throwable failure) {
@@ -202,11 +204,17 @@ record UpdateHandlers(boolean isRepeatOnly) {
                         .readRunOrItsId(runId)
                         .thenCompose(
                             run ->
-                                run.hasStart() || request.getWorkflowExecution().getRunId().isEmpty()
+                                run.hasStart()
+                                        || request.getWorkflowExecution().getRunId().isEmpty()
                                     ? waiter.awaitEqualUpdate(
-                                    request.getRequest(), canReachAnyChain ? null : run, missing)
-                                    : waiter.awaitEqualUpdate(request.getRequest(), /* run= */ null, missing)
-                                        .thenCompose(equal -> filterByDeletedRun(call, equal, runId)))
+                                        request.getRequest(),
+                                        canReachAnyChain ? null : run,
+                                        missing)
+                                    : waiter
+                                        .awaitEqualUpdate(
+                                            request.getRequest(), /* run= */ null, missing)
+                                        .thenCompose(
+                                            equal -> filterByDeletedRun(call, equal, runId)))
                     : completedFuture(progress))
         .thenApply(progress -> progress.requireResponse(() -> error));
   }

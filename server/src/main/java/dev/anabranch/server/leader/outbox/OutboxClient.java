@@ -1,7 +1,5 @@
 package dev.anabranch.server.leader.outbox;
 
-import dev.anabranch.protocol.outbox.CheckResultRequest;
-import dev.anabranch.protocol.outbox.CheckResultResponse;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -14,6 +12,8 @@ import dev.anabranch.protocol.outbox.AwaitReplicationRequest;
 import dev.anabranch.protocol.outbox.AwaitReplicationResponse;
 import dev.anabranch.protocol.outbox.CheckChildRequest;
 import dev.anabranch.protocol.outbox.CheckChildResponse;
+import dev.anabranch.protocol.outbox.CheckResultRequest;
+import dev.anabranch.protocol.outbox.CheckResultResponse;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.replication.PartitionStatus;

@@ -31,7 +31,8 @@ public final class OutboxModule {
         .attachService(
             partition -> {
               partition.setChildResultChecker(client::checkResult);
-              return new ChildCloseCheck(partition, partitionHost.getDirectory(), runtime.getClock());
+              return new ChildCloseCheck(
+                  partition, partitionHost.getDirectory(), runtime.getClock());
             })
         .register(OutboxClient.CHECK_RESULT, ChildCloseCheck::checkResult);
     endpoint.register(

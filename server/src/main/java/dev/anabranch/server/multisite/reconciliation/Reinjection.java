@@ -221,7 +221,10 @@ final class Reinjection {
             switch (outcome) {
               case COMPLETED -> completedFuture(Step.READ_PAGE);
               case REQUIRES_HISTORY -> completedFuture(Step.READ_PAGE_AND_HISTORY);
-              case REQUIRES_RESULT_CHECK -> resultChecks.checkResult(remainingInputs.getFirst()).thenApply(_ -> Step.READ_PAGE);
+              case REQUIRES_RESULT_CHECK ->
+                  resultChecks
+                      .checkResult(remainingInputs.getFirst())
+                      .thenApply(_ -> Step.READ_PAGE);
               case BUFFER_FULL, HELD -> completedFuture(Step.FINISH);
             });
   }

@@ -102,9 +102,10 @@ final class ReinjectionDecision {
         update.permitRollbackOfStart();
       }
       InputDisposition disposition =
-          requiresCheck && resultChecks.isPresent(input) ? ReinjectionHandler.reinjectCheckedResult(decision, input) :
-          ReinjectionHandler.reinjectInput(
-              decision, input, update::findInput, closedRun, lossVersion);
+          requiresCheck && resultChecks.isPresent(input)
+              ? ReinjectionHandler.reinjectCheckedResult(decision, input)
+              : ReinjectionHandler.reinjectInput(
+                  decision, input, update::findInput, closedRun, lossVersion);
       boolean hasReadHistory = !closedRun.events().isEmpty();
       Futures.runOnSuccess(
           update.getCommit(), () -> countDisposition(context, key, disposition, hasReadHistory));
