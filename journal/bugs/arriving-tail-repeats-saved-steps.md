@@ -6,7 +6,7 @@
 - **Cause.** A tail that extends the winning branch is applied one transition at a time, and each intermediate state was live. Its task was dispatched or its overdue timeout fired, which forked the workflow and rolled back the rest.
   The activities then did not wait for their outcomes either, because only a run with a salvaged step or a re-injected input consulted the index.
 - **Fix.** `WorkflowTransaction.awaitsOwnTail` holds while the old site has a later transition of the workflow, or has not said so yet. Task starts, deadlines and messages wait for it. `TailBarrier` takes the task out of its queue meanwhile.
-  A client's write still forks the workflow at once. So every workflow with a part of an arriving tail now consults the index.
+  A signal still forks the workflow at once, and [other calls did too](arriving-tail-forked-without-an-input.md). So every workflow with a part of an arriving tail now consults the index.
 - **Two gaps of the first fix,** which a further tester (a model) found. A live signal ended the wait, and the overdue timeout then failed 10 of 10 completed workflows. Deadlines now also wait while the tail can have the outcome of an attempt that the old site started, or whose timeout is due.
   And a new leader waited 30 s for an old site that had died again. It no longer does once that site is detached.
 - **Two logs.** A site that restarts under lag takes its namespace over from itself, and its tail then spans two versions. The end of the first looked like the end of the tail, and its index lacked the later outcomes. Both questions now go to every log of the tail.

@@ -101,7 +101,7 @@ final class Replica {
             this::allowsExclusion,
             this::isDiskSuspect,
             () -> host.foundingFilter().findPlacedNodes(group),
- () -> replicaLoop.getListener().defersCampaign(group, log.getMembers().voters()));
+            () -> replicaLoop.getListener().defersCampaign(group, log.getMembers().voters()));
     replicatedLog = new RaftReplica(context);
     sessions = new SessionController(this, replicatedLog, log, replicaLoop.getListener());
     // Without a status, a node whose loop has yet to run would seem to have no recovering replica.

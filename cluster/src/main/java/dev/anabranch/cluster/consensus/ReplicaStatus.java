@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param term orders observations: a term has at most one leader
  * @param leader the leader of {@code term}, if this replica has heard from it recently
  * @param voters empty until a new replica has received the members from its leader
- * @param laggingMembers on the leader, the members that are unreachable, recovering, suspended or far behind
+ * @param laggingMembers on the leader, the members that are unreachable, recovering, suspended or
+ *     far behind
  * @param recovering whether the replica has yet to catch up since it started, is copying the state,
  *     or is suspended
  * @param commitStalled whether this leader takes several seconds to commit an entry

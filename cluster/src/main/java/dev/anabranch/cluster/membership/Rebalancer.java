@@ -88,7 +88,8 @@ final class Rebalancer {
         }
       } else if (reported.group().kind() == GroupKind.PARTITION) {
         NodeId leader = new NodeId(site, leaderTargets.getLeader(reported.group().index()));
-        if (needsLeaderTransfer(reported, leader) && permitsTransfer(state, leader, transferTargets)) {
+        if (needsLeaderTransfer(reported, leader)
+            && permitsTransfer(state, leader, transferTargets)) {
           transferTargets.add(leader);
           requestStep(reported.group(), nodes, leader);
         }

@@ -106,7 +106,9 @@ class LeaderPlannerTest {
   private void placePartitions(int nodeCount, int partitionCount) {
     placements =
         PlacementPlanner.planPartitions(
-            addMembers(nodeCount), Collections.nCopies(partitionCount, Placement.getDefaultInstance()), 3);
+            addMembers(nodeCount),
+            Collections.nCopies(partitionCount, Placement.getDefaultInstance()),
+            3);
   }
 
   private List<Member> addMembers(int nodeCount) {

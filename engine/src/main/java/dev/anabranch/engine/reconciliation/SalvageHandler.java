@@ -156,8 +156,9 @@ public final class SalvageHandler {
   /**
    * Delays the dispatch of activities whose outcomes can still arrive. The signals of a stranded
    * tail precede the results of the steps that they caused, and a result precedes the failure and
-   * the compensation that followed it. An activity keeps half of its schedule-to-close timeout for
-   * its attempts.
+   * the compensation that followed it. An activity that this failover version has scheduled keeps
+   * half of its schedule-to-close timeout for its attempts. The outage can have used that half of
+   * an earlier one.
    *
    * @param canOutcomeArrive also gets the last version under which the run has followed a losing
    *     branch, or 0. A step that is salvaged by input always follows one.
@@ -179,12 +180,19 @@ public final class SalvageHandler {
   }
 
   private static boolean tryPostponeStep(Decision decision, PendingActivity activity) {
-    long ageMillis = decision.getTimeMillis() - activity.getScheduledTimeMillis();
+    // The first postponement is short, however long the activity has waited for a worker.
+    long ageMillis = activity.getAttemptTimeMillis() - activity.getScheduledTimeMillis();
+    long remainingMillis =
+        ActivityTimeouts.getExpirationMillis(activity) - decision.getTimeMillis();
     long retryMillis =
         decision.getTimeMillis()
-            + Math.clamp(ageMillis / 4, MIN_POSTPONEMENT_MILLIS, MAX_POSTPONEMENT_MILLIS);
-    if (retryMillis - activity.getScheduledTimeMillis()
-        >= ActivityTimeouts.getExpirationMillis(activity) - retryMillis) {
+            + Math.clamp(
+                Math.min(ageMillis, remainingMillis) / 4,
+                MIN_POSTPONEMENT_MILLIS,
+                MAX_POSTPONEMENT_MILLIS);
+    if (activity.getScheduledVersion() == decision.getFailoverVersion()
+        && retryMillis - activity.getScheduledTimeMillis()
+            >= ActivityTimeouts.getExpirationMillis(activity) - retryMillis) {
       return false;
     }
     decision.appendRecord(

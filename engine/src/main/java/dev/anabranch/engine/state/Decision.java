@@ -200,6 +200,11 @@ public final class Decision {
     }
   }
 
+  /** Returns whether the first record is that of {@link #claimVersion}. */
+  public boolean beginsWithClaim() {
+    return !records.isEmpty() && records.getFirst().hasVersionClaimed();
+  }
+
   /** Sets whether the transition is a control operation, and so a barrier for later activities. */
   public void setControlOperation(boolean newValue) {
     if (newValue != isControlOperation && context.formatVersion() >= FormatVersions.VERSION_4) {

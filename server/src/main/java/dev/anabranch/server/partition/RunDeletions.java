@@ -2,7 +2,10 @@ package dev.anabranch.server.partition;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.rpc.Code;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
@@ -75,6 +78,13 @@ final class RunDeletions {
       return false;
     }
     if (condition.test(run)) {
+      // A client's deletion has claimed an open run. That of retention would roll back its tail.
+      if (decision.hasOpenRun() && (update.canStartArrive() || update.awaitsOwnTail())) {
+        throw new ApiException(
+            Code.UNAVAILABLE,
+            "A stranded tail can still extend workflow %s.".formatted(decision.getWorkflowId()),
+            RetryAtClient.getDefaultInstance());
+      }
       update.deleteRun(run, /* isSuperseded= */ record.getFate() == RunFate.RUN_FATE_SUPERSEDED);
     }
     return true;

@@ -142,7 +142,14 @@ public final class TransitionPipeline {
     R result;
     try {
       update.salvageSteps();
+      boolean awaitsOwnTail = update.awaitsOwnTail();
       result = handler.apply(update);
+      if (awaitsOwnTail && update.getDecision().beginsWithClaim()) {
+        throw new ApiException(
+            Code.UNAVAILABLE,
+            "The stranded tail of workflow %s is arriving, and this call would roll back its rest."
+                .formatted(entry.getKey().workflowId()));
+      }
       update.salvageSteps();
       HistoryLimit.enforceMargin(update.getDecision());
       for (DecisionHook hook : hooks) {

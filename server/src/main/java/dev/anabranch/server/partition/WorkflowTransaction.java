@@ -176,19 +176,23 @@ public final class WorkflowTransaction {
   }
 
   /**
-   * Returns whether no deadline may fire, because an arriving tail can have an outcome that
-   * preceded it. That outcome is then fetched.
+   * Returns whether no deadline may fire, because an arriving tail can have an outcome or a signal
+   * that preceded it. That is then fetched, and a signal is re-injected first.
    */
   boolean holdsDeadlines() {
     return awaitsOwnTail()
-        || withholdsOutcomes()
         || (hasPartialTail()
-            && decision.getRun().getActivitiesList().stream()
-                .filter(
-                    activity ->
-                        hasEarlierAttempt(activity)
-                            || ActivityTimeouts.isTimeoutDue(decision, activity))
-                .anyMatch(activity -> canOutcomeArrive(activity, /* followedVersion= */ 0)));
+            && (mayHavePendingInputs()
+                || replication.lagWindows().awaitsLosingTail(getKey(), entry.getTree())
+                || awaitsOutcomeOfAttempt()));
+  }
+
+  private boolean awaitsOutcomeOfAttempt() {
+    return decision.getRun().getActivitiesList().stream()
+        .filter(
+            activity ->
+                hasEarlierAttempt(activity) || ActivityTimeouts.isTimeoutDue(decision, activity))
+        .anyMatch(activity -> canOutcomeArrive(activity, /* followedVersion= */ 0));
   }
 
   private boolean hasEarlierAttempt(PendingActivity activity) {

@@ -1,20 +1,20 @@
 package dev.anabranch.systemtest.control;
 
-import java.time.Duration;
-import dev.anabranch.protocol.namespace.SettingsUpdate;
-import dev.anabranch.simulator.scenario.SimulatedSite;
-import dev.anabranch.systemtest.fixture.PaymentFixture;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.simulator.client.RequestFactory;
+import dev.anabranch.simulator.scenario.SimulatedSite;
+import dev.anabranch.systemtest.fixture.PaymentFixture;
 import dev.anabranch.systemtest.fixture.ThreeSiteFixture;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a forced failover, west has only the first, closed run of the workflow ID. */
@@ -58,8 +58,10 @@ class EarlierResultTest extends ThreeSiteFixture {
 
   @ParameterizedTest
   @CsvSource({"west, false", "west, true", "central, true"})
-  void waitWithoutARunIdGetsNoResultFromBeforeAStrandedStart(String siteName, boolean forwardsWrites) {
-    PaymentFixture.updateSettings(scenario, SettingsUpdate.newBuilder().setForwardWrites(forwardsWrites).build());
+  void waitWithoutARunIdGetsNoResultFromBeforeAStrandedStart(
+      String siteName, boolean forwardsWrites) {
+    PaymentFixture.updateSettings(
+        scenario, SettingsUpdate.newBuilder().setForwardWrites(forwardsWrites).build());
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     failOverToWest();
 

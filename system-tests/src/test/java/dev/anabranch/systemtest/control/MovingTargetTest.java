@@ -1,13 +1,5 @@
 package dev.anabranch.systemtest.control;
 
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsRequest;
-import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.ResetActivityRequest;
-import io.temporal.api.workflowservice.v1.UnpauseActivityRequest;
-import io.temporal.api.workflowservice.v1.PauseActivityRequest;
-import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.common.v1.WorkflowExecution;
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING;
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,14 +14,21 @@ import dev.anabranch.systemtest.fixture.ManualTasks;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.PauseActivityRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.ResetActivityRequest;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UnpauseActivityRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,8 +37,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A request ends after a few round trips, however quickly its workflow moves on. */
 class MovingTargetTest extends PaymentFixture {
@@ -319,17 +317,73 @@ class MovingTargetTest extends PaymentFixture {
               east,
               WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
               requests.createUpdate(WORKFLOW_ID, "add"));
-      case SIGNAL -> sendAttempt(east, WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), requests.createSignal(WORKFLOW_ID, "note"));
-      case PAUSE -> sendAttempt(east, WorkflowServiceGrpc.getPauseWorkflowExecutionMethod(), requests.createPause(WORKFLOW_ID));
-      case UNPAUSE -> sendAttempt(east, WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod(), requests.createUnpause(WORKFLOW_ID));
-      case RESET -> sendAttempt(east, WorkflowServiceGrpc.getResetWorkflowExecutionMethod(), createResetOfCurrentRun());
-      case QUERY -> sendAttempt(east, WorkflowServiceGrpc.getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
-      case READ_HISTORY -> sendAttempt(east, WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), requests.createHistoryRequest(execution));
-      case OVERRIDE -> sendAttempt(east, WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(), createOverride(execution));
-      case CHANGE_ACTIVITY_OPTIONS -> sendAttempt(east, WorkflowServiceGrpc.getUpdateActivityOptionsMethod(), requests.createActivityOptionsUpdate(WORKFLOW_ID, Step.ACTIVITY_TYPE));
-      case PAUSE_ACTIVITY -> sendAttempt(east, WorkflowServiceGrpc.getPauseActivityMethod(), PauseActivityRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setExecution(execution).setType(Step.ACTIVITY_TYPE).build());
-      case UNPAUSE_ACTIVITY -> sendAttempt(east, WorkflowServiceGrpc.getUnpauseActivityMethod(), UnpauseActivityRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setExecution(execution).setType(Step.ACTIVITY_TYPE).build());
-      case RESET_ACTIVITY -> sendAttempt(east, WorkflowServiceGrpc.getResetActivityMethod(), ResetActivityRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setExecution(execution).setType(Step.ACTIVITY_TYPE).build());
+      case SIGNAL ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+              requests.createSignal(WORKFLOW_ID, "note"));
+      case PAUSE ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getPauseWorkflowExecutionMethod(),
+              requests.createPause(WORKFLOW_ID));
+      case UNPAUSE ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod(),
+              requests.createUnpause(WORKFLOW_ID));
+      case RESET ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+              createResetOfCurrentRun());
+      case QUERY ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getQueryWorkflowMethod(),
+              requests.createQuery(WORKFLOW_ID));
+      case READ_HISTORY ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+              requests.createHistoryRequest(execution));
+      case OVERRIDE ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
+              createOverride(execution));
+      case CHANGE_ACTIVITY_OPTIONS ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getUpdateActivityOptionsMethod(),
+              requests.createActivityOptionsUpdate(WORKFLOW_ID, Step.ACTIVITY_TYPE));
+      case PAUSE_ACTIVITY ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getPauseActivityMethod(),
+              PauseActivityRequest.newBuilder()
+                  .setNamespace(Scenario.NAMESPACE)
+                  .setExecution(execution)
+                  .setType(Step.ACTIVITY_TYPE)
+                  .build());
+      case UNPAUSE_ACTIVITY ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getUnpauseActivityMethod(),
+              UnpauseActivityRequest.newBuilder()
+                  .setNamespace(Scenario.NAMESPACE)
+                  .setExecution(execution)
+                  .setType(Step.ACTIVITY_TYPE)
+                  .build());
+      case RESET_ACTIVITY ->
+          sendAttempt(
+              east,
+              WorkflowServiceGrpc.getResetActivityMethod(),
+              ResetActivityRequest.newBuilder()
+                  .setNamespace(Scenario.NAMESPACE)
+                  .setExecution(execution)
+                  .setType(Step.ACTIVITY_TYPE)
+                  .build());
     };
   }
 
@@ -341,12 +395,19 @@ class MovingTargetTest extends PaymentFixture {
             .filter(HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
             .findFirst()
             .orElseThrow();
-    return requests.createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), completion.getEventId());
+    return requests.createReset(
+        RequestFactory.createExecution(WORKFLOW_ID, runId), completion.getEventId());
   }
 
   private static UpdateWorkflowExecutionOptionsRequest createOverride(WorkflowExecution execution) {
-    var request = UpdateWorkflowExecutionOptionsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setWorkflowExecution(execution);
-    request.getWorkflowExecutionOptionsBuilder().getVersioningOverrideBuilder().setAutoUpgrade(true);
+    var request =
+        UpdateWorkflowExecutionOptionsRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowExecution(execution);
+    request
+        .getWorkflowExecutionOptionsBuilder()
+        .getVersioningOverrideBuilder()
+        .setAutoUpgrade(true);
     request.getUpdateMaskBuilder().addPaths("versioning_override");
     return request.build();
   }

@@ -119,6 +119,33 @@ class UnknownWorkflowTest extends PaymentFixture {
         .containsExactly(strandedRunId);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retentionOfAnEarlierRunSparesTheTailOfAnOpenOne(boolean isSignaledLater) {
+    String closedRunId = startReplicated(AWAIT_RELEASE);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    String openRunId = startReplicated(AWAIT_RELEASE);
+    NetworkFault hold = east.holdReplication();
+    sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+
+    scenario.runFor(RETENTION.multipliedBy(2));
+
+    assertThat(central.getClient().listRuns())
+        .map(run -> run.getExecution().getRunId())
+        .contains(closedRunId);
+    if (isSignaledLater) {
+      sendSignal(central, "live");
+    } else {
+      hold.heal();
+    }
+    scenario.runFor(Duration.ofMinutes(11));
+    assertThat(listRollbacks(central)).isEmpty();
+    assertThat(central.getClient().listRuns())
+        .map(run -> run.getExecution().getRunId())
+        .containsExactly(openRunId);
+  }
+
   @Test
   void retentionReturnsToAWorkflowThatANewStartHasMadeKnown() {
     startReplicatedWithWorker();

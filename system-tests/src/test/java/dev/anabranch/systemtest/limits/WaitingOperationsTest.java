@@ -26,7 +26,9 @@ final class WaitingOperationsTest extends MemoryFixture {
   private static final int NODE_COUNT = 4;
 
   private final List<ApiChannel> channels =
-      east.getNodes().stream().map(node -> node.getDirectAddress().openChannel(CallHeaders.JAVA_SDK)).toList();
+      east.getNodes().stream()
+          .map(node -> node.getDirectAddress().openChannel(CallHeaders.JAVA_SDK))
+          .toList();
 
   WaitingOperationsTest() {
     super(ONE_NODE.withNodesPerSite(NODE_COUNT).withPartitionCount(1));
@@ -53,24 +55,37 @@ final class WaitingOperationsTest extends MemoryFixture {
   private void exceedLimit(int limit, int workflowCount, Runnable check) {
     List<BackgroundTaskHold> holds =
         east.getNodes().stream()
-            .flatMap(node -> IntStream.range(0, workflowCount).mapToObj(_ -> node.getMachine().holdBackgroundTask("WorkflowCache")))
+            .flatMap(
+                node ->
+                    IntStream.range(0, workflowCount)
+                        .mapToObj(_ -> node.getMachine().holdBackgroundTask("WorkflowCache")))
             .toList();
     List<CompletableFuture<ApiException>> calls =
-        IntStream.rangeClosed(0, limit).mapToObj(index -> sendRead(index % NODE_COUNT, index % workflowCount)).toList();
+        IntStream.rangeClosed(0, limit)
+            .mapToObj(index -> sendRead(index % NODE_COUNT, index % workflowCount))
+            .toList();
     scenario.waitUntil("a refusal", () -> calls.stream().anyMatch(CompletableFuture::isDone));
     scenario.runFor(Duration.ofMillis(100));
 
-    assertThat(calls).filteredOn(CompletableFuture::isDone).map(CompletableFuture::join).singleElement()
+    assertThat(calls)
+        .filteredOn(CompletableFuture::isDone)
+        .map(CompletableFuture::join)
+        .singleElement()
         .returns(Code.RESOURCE_EXHAUSTED, ApiException::getCode)
         .matches(refusal -> refusal.getMessage().contains(Integer.toString(limit)));
     check.run();
     holds.forEach(BackgroundTaskHold::cancelHold);
-    assertThat(awaitResults(calls)).filteredOn(error -> error.getCode() == Code.NOT_FOUND).hasSize(limit);
+    assertThat(awaitResults(calls))
+        .filteredOn(error -> error.getCode() == Code.NOT_FOUND)
+        .hasSize(limit);
   }
 
   private CompletableFuture<ApiException> sendRead(int nodeIndex, int workflowIndex) {
-    var describe = requests.createDescribe(RequestFactory.createExecution("unknown-" + workflowIndex, ""));
-    return channels.get(nodeIndex).call(getDescribeWorkflowExecutionMethod(), describe, Duration.ofMinutes(1))
+    var describe =
+        requests.createDescribe(RequestFactory.createExecution("unknown-" + workflowIndex, ""));
+    return channels
+        .get(nodeIndex)
+        .call(getDescribeWorkflowExecutionMethod(), describe, Duration.ofMinutes(1))
         .handle((_, failure) -> ApiException.fromFailure(failure));
   }
 }

@@ -39,8 +39,7 @@ final class EvictedNodeElectionTest {
     evictNodes(List.of(evictedNode));
     scenario
         .getNetwork()
-        .delayFrames(
-            route -> isDataRoute(route, evictedNode), Duration.ofMillis(backlogMillis));
+        .delayFrames(route -> isDataRoute(route, evictedNode), Duration.ofMillis(backlogMillis));
     SimulatedNode failedNode = findBusiestLeader();
     if (fault.equals("kill")) {
       failedNode.getMachine().killProcess();
@@ -57,8 +56,7 @@ final class EvictedNodeElectionTest {
     evictNodes(List.of(evictedNode));
     SimulatedNode failedNode = findBusiestLeader();
     List<GroupId> partitions = listSharedPartitions(failedNode).map(ReplicaStatus::group).toList();
-    StepLoad load =
-        new StepLoad(scenario, failedNode.getDirectAddress(), Duration.ofMillis(1));
+    StepLoad load = new StepLoad(scenario, failedNode.getDirectAddress(), Duration.ofMillis(1));
     NetworkFault cut =
         scenario
             .getNetwork()

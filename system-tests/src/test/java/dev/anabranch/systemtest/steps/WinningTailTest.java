@@ -1,11 +1,24 @@
 package dev.anabranch.systemtest.steps;
 
+import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getQueryWorkflowMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
+import dev.anabranch.simulator.client.RequestFactory;
 import dev.anabranch.simulator.client.TextPayloads;
+import dev.anabranch.simulator.worker.SimulatedWorker;
+import dev.anabranch.simulator.worker.WorkerOptions;
 import dev.anabranch.systemtest.fixture.ChargingWorker;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +140,117 @@ class WinningTailTest extends PartialTailFixture {
     scenario.runFor(MAX_STEP_WAIT);
 
     assertThat(getStepResults(central)).containsExactly("reserve@east");
+    assertTailIsIncomplete();
+    finishScenario();
+  }
+
+  /** Each of these calls claims the failover version before it answers. */
+  @ParameterizedTest
+  @ValueSource(strings = {"start", "use-existing", "update"})
+  void callWithoutAnInputDoesNotForkAPartOfAWinningTail(String callName) {
+    restartEastAfterTheAttemptTimeout();
+    awaitFirstPart();
+    RequestFactory requests = scenario.getRequests();
+    var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder();
+    if (callName.equals("use-existing")) {
+      start.setWorkflowIdConflictPolicy(WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING);
+    }
+
+    var code =
+        callName.equals("update")
+            ? sendAttempt(
+                central,
+                getUpdateWorkflowExecutionMethod(),
+                requests.createUpdate(WORKFLOW_ID, "add"))
+            : sendAttempt(central, getStartWorkflowExecutionMethod(), start.build());
+    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
+
+    assertThat(listRollbacks(central)).isEmpty();
+    assertThat(code).isCompletedWithValue(Code.UNAVAILABLE);
+    assertThat(
+            scenario
+                .getScheduler()
+                .awaitResult(
+                    sendAttempt(central, getStartWorkflowExecutionMethod(), start.build())))
+        .isIn(Code.OK, Code.ALREADY_EXISTS);
+    finishScenario();
+  }
+
+  /** Without west, the part that has arrived cannot be confirmed, so the query needs a task. */
+  @Test
+  void queryDoesNotForkAPartOfAWinningTail() {
+    startWorkflowsAndHoldReplication();
+    scheduleCharges(east, "reserve");
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    completeCharge(east, startCharge(east));
+    failOverAndRestartEast();
+    west.killNodes();
+    awaitFirstPart();
+    SimulatedWorker worker = central.startWorker(WorkerOptions.CORE);
+
+    var code =
+        sendAttempt(
+            central, getQueryWorkflowMethod(), scenario.getRequests().createQuery(WORKFLOW_ID));
+    scenario.getScheduler().awaitResult(code);
+    worker.kill();
+    scenario.runFor(TAIL_TRANSFER_TIME.multipliedBy(2));
+
+    assertThat(listRollbacks(central)).isEmpty();
+    assertThat(code).isCompletedWithValue(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void stepWaitsForItsOutcomeAfterAnOutageOfHalfItsTimeout() {
+    startWorkflowsAndHoldReplication();
+    Command.Builder charge = createCharge(1, TextPayloads.encodeText("reserve")).toBuilder();
+    charge
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setScheduleToCloseTimeout(Durations.fromSeconds(200));
+    completeWorkflowTask(east, charge);
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    completeCharge(east, startCharge(east));
+    east.killNodes();
+    central.getClient().failOverByForce();
+    scenario.runFor(Duration.ofSeconds(100));
+    restartEastOnLimitedLink();
+    awaitFirstPart();
+    ChargingWorker worker = new ChargingWorker(scenario, central);
+
+    sendSignal(central, "live");
+    scenario.runFor(MAX_STEP_WAIT);
+
+    assertThat(worker.getChargedInputs()).doesNotContain("reserve");
+    assertThat(getStepResults(central)).startsWith("reserve@east");
+    assertTailIsIncomplete();
+    finishScenario();
+  }
+
+  @Test
+  void timerFollowsAnEarlierSignalIfAnotherForksAPartOfAWinningTail() {
+    startWorkflowsAndHoldReplication();
+    Command.Builder timer =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER);
+    timer
+        .getStartTimerCommandAttributesBuilder()
+        .setTimerId("payment")
+        .setStartToFireTimeout(Durations.fromSeconds(30));
+    completeWorkflowTask(east, timer);
+    sendLargeSignals(new Random(1), SIGNAL_COUNT);
+    String paymentId = sendSignal(east, "pay");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    scenario.runFor(Duration.ofSeconds(30));
+    restartEastOnLimitedLink();
+    awaitFirstPart();
+
+    sendSignal(central, "live");
+    awaitEvents(central, EventType.EVENT_TYPE_TIMER_FIRED, 1);
+
+    assertThat(
+            central.getClient().getHistory(WORKFLOW_ID, "").stream()
+                .takeWhile(event -> !event.hasTimerFiredEventAttributes())
+                .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getRequestId()))
+        .contains(paymentId);
     assertTailIsIncomplete();
     finishScenario();
   }

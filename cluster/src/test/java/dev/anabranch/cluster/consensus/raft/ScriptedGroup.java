@@ -77,7 +77,7 @@ final class ScriptedGroup implements NodeClock {
                 () -> true,
                 () -> false,
                 () -> Optional.of(List.of()),
- () -> defersCampaigns));
+                () -> defersCampaigns));
   }
 
   /** Makes each replica expect another to campaign first. */

@@ -1,6 +1,5 @@
 package dev.anabranch.server.api.frontend;
 
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -16,6 +15,7 @@ import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;

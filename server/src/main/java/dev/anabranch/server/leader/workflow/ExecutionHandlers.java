@@ -1,6 +1,5 @@
 package dev.anabranch.server.leader.workflow;
 
-import dev.anabranch.server.partition.history.HistoryTokens;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
@@ -25,6 +24,7 @@ import dev.anabranch.server.leader.request.RunSelector;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.history.HistoryPage;
+import dev.anabranch.server.partition.history.HistoryTokens;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -334,7 +334,8 @@ final class ExecutionHandlers {
   private static CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(
       LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
     return request.getWaitNewEvent()
-        ? ResultWaits.readUnlessStranded(call, HistoryTokens.getRunId(request), () -> readHistory(call, request))
+        ? ResultWaits.readUnlessStranded(
+            call, HistoryTokens.getRunId(request), () -> readHistory(call, request))
         : readHistory(call, request);
   }
 

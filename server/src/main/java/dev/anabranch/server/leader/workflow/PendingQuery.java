@@ -304,7 +304,7 @@ final class PendingQuery {
     // Core replays a task that directly follows a completion as part of the previous task, whose
     // code would then read another time and history length.
     boolean endsWithCompletion = run.getNextEventId() == run.getPreviousStartedEventId() + 2;
-    if (Runs.isOpen(run) && !endsWithCompletion) {
+    if (Runs.isOpen(run) && !endsWithCompletion && !update.awaitsOwnTail()) {
       // Every SDK evicts the run if the completion of a workflow task is refused.
       WorkflowTaskScheduler.scheduleSpeculativeTask(decision);
       phase = Phase.AWAITING_WORKFLOW_TASK;

@@ -1,6 +1,5 @@
 package dev.anabranch.server.leader.workflow;
 
-import java.util.function.Function;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.partition.Partition;
@@ -8,6 +7,7 @@ import dev.anabranch.server.partition.UnknownWorkflows;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**

@@ -226,7 +226,8 @@ public final class WorkflowEndpoint {
     if (method.awaitsUpdate()) {
       leader.awaitedTasks().addWait(call.getKey(), response);
     }
-    CompletableFuture<WorkflowReply> reply = response.thenCompose(result -> call.buildReply(result, withheldResponses));
+    CompletableFuture<WorkflowReply> reply =
+        response.thenCompose(result -> call.buildReply(result, withheldResponses));
     if (isStepRequest(request)) {
       reply = reply.thenApply(built -> recordPhases(method, timer, built));
     }

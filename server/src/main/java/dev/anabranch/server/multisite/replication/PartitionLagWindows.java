@@ -1,11 +1,9 @@
 package dev.anabranch.server.multisite.replication;
 
 import dev.anabranch.engine.history.HistoryTree;
-import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.history.HistorySegment;
-import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Watermark;
@@ -119,9 +117,8 @@ final class PartitionLagWindows implements LagWindows {
     }
     for (HistorySegment segment : tree.getSegments()) {
       long version = segment.getFailoverVersion();
-      TransitionId lastId = TransitionIds.createId(version, segment.getLastSequence());
       if (isStranded(key.namespaceId(), segment)
-          && !tree.getWinningBranch().contains(lastId)
+          && version < tree.getWinningTipId().getFailoverVersion()
           && listArrivingLogs(key.namespaceId(), version, SHORT_IDLE_TIMEOUT).stream()
               .anyMatch(id -> !tryCompleteTail(id, key, tree))) {
         return true;

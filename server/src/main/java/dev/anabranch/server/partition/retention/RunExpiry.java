@@ -73,8 +73,7 @@ final class RunExpiry implements RowSweep.RowHandler {
     WorkflowState before = change.before();
     if (deferral != null
         && before.hasTipId()
-        && !Runs.isOpen(before.getRun())
-        && (Runs.isOpen(change.after().getRun())
+        && ((!Runs.isOpen(before.getRun()) && Runs.isOpen(change.after().getRun()))
             || change.after().getTipId().getFailoverVersion()
                 > before.getTipId().getFailoverVersion())) {
       sweep.revisitRow(namespaceId, deferral.firstRow().buildKey());
@@ -147,7 +146,7 @@ final class RunExpiry implements RowSweep.RowHandler {
             });
   }
 
-  /** Returns whether the sweep continues behind {@code row}, whose workflow is unknown. */
+  /** Returns whether the sweep continues behind {@code row}, whose workflow a tail can extend. */
   private boolean deferRow(RunRow row) {
     String namespaceId = row.workflow().namespaceId();
     List<Long> versions = listProtectedVersions(namespaceId);
