@@ -22,18 +22,47 @@
 - **Rejected.** Keeping the later inputs pending until the request's reply. That reply waits for confirmations and for lag windows, which have no bound, and it does not prevent the child's rollback.
 - **Test.** `RolledBackChildResultTest`. `parentGetsTheResultOfTheChildsWinningBranch` failed without the fix. `laterSignalFollowsTheResult` and `laterSignalStopsWaitingForAStalledTail` failed with the second attempt.
   On real processes, with a Python worker, 20 of 20 parents of a forked child had the rolled-back result before the fix, and none after it. The 20 parents of other children had the result before the later signal in both runs.
-  The result and that signal shared a workflow task in both runs, so the Python code saw the signal first. That is a separate bug: a re-injected signal can share a task with the result before it.
+  The result and that signal shared a workflow task in both runs, so the Python code saw the signal first. That bug is open, and `laterSignalDoesNotShareTheTaskOfTheResult` is its expected failure.
 - **Cost.** One call between partitions and one transition for each such result. A signal that followed it can wait for the child's tail, and for 5 minutes if that stalls. Nothing new is stored.
   A node of an earlier release cannot answer, so the parent sends the request at once.
-- **Remains.** If only the child's close rolls back, the parent's winning branch already has the result, and its code has run. Each workflow ID chooses its branch alone, and the last site must write before it knows either tail.
-  The two can then agree in two ways. Discarding the child's new branch undoes what the last site has acknowledged, such as a termination. Discarding the parent's tail
-  undoes its later steps and messages, and so those of every workflow that it has affected. The second is conceivable, and was not tried. `parentHasNoResultOfAChildWhoseCloseHasRolledBack` is an expected failure.
-  [The manual](../../docs/messages.md#after-a-loss-of-confirmed-history) lists this among the costs of such a loss.
 - **Why the simulator and `check` missed it.** No invariant compares a parent's result with its child's after a loss.
 
-## The signals that arrived twice
+## Only the child's close rolls back (open)
+
+The parent's winning branch already has the result, and its code has run. `parentHasNoResultOfAChildWhoseCloseHasRolledBack` is the expected failure.
+[The manual](../../docs/messages.md#after-a-loss-of-confirmed-history) lists it among the costs of such a loss.
+
+**No fix keeps both of these promises:**
+
+- A. After `declare-lost`, the last site accepts writes, and its history wins when the others return.
+- B. A stranded tail is applied without a rollback if the new site has not written to that workflow.
+
+Take two executions. In both, west has an open child and a waiting parent, is declared the last site, and gets a termination of the child.
+
+1. Nothing more had happened at east, and the other sites never return.
+2. The child had completed at east, the parent had received that result, and the other sites return later.
+
+West has the same state and the same requests in both until they return. By A it acknowledges the termination in the first, so it does in the second, and the child stays terminated.
+The termination can stay in the child's outbox until the parent's tail has arrived, for example while the parent's partition has no leader. West has then not written to the parent, so by B the parent has the completion. The two differ.
+
+**An attempt that gave up B.** `PendingChildCheck` wrote to each parent that waited for an open child, so that the parent's tail lost and the check above applied.
+
+| Test | Result |
+| --- | --- |
+| `parentHasNoResultOfAChildWhoseCloseHasRolledBack` | Still failed, because the tail arrived before the scan. It passed when the sites returned 15 s later |
+| `tailsOfAParentAndItsChildWinIfNobodyHasWrittenToThem` | Failed. Every waiting parent loses its tail, also if its child's tail would have won. That drops the tail's acknowledged updates and orphans its later children |
+| `parentHasNoResultOfAChildWhoseCloseIsLost` | Still failed. Partitions replicate independently, so west can have the parent's receipt without the child's close, and there is no tail to discard |
+
+It was not kept: it loses confirmed history of many parents to correct some of a few. A complete fix would replace R2. The last site would need a causally consistent cut across all partitions, before its first write and for each arriving tail.
+It would discard confirmed history that it holds, for every workflow that a lost message has affected.
+
+## The signals that arrived twice (open)
 
 In the same run, 10 of 127 external signals arrived twice. In all ten, the two signals came from different runs of the sender. The first run had rolled back,
 and the second had received the client's re-injected signal, so its code sent the payload again. No message was applied twice.
 
-The target cannot undo a signal. Dropping an equal payload from another run would drop legitimate signals. The manual now states this outcome.
+The target has two signals, and the sender's winning history has one command. `RolledBackSenderTest.replacingRunSendsNoSecondSignal` is the expected failure, and the manual states the outcome.
+
+No fix was tried. The target cannot undo the first signal, so it would have to drop the second. A message's ID includes the sender's first run, and the two runs have unrelated IDs.
+Dropping an equal payload from any other run would drop legitimate signals. The target would have to learn that the first run has rolled back, which the last site cannot know before the sender's tail has arrived.
+A second run can send before that.
