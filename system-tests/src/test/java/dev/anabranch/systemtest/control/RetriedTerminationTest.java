@@ -61,6 +61,16 @@ final class RetriedTerminationTest extends ThreeSiteFixture {
   }
 
   @Test
+  void terminationOfALaterCompletedRunIsNoRetry() {
+    startReplicated(AWAIT_RELEASE);
+    sendUnconfirmed(getTerminateWorkflowExecutionMethod(), termination);
+    startReplicatedWithWorker();
+    east.getClient().awaitResult(WORKFLOW_ID);
+
+    assertThat(sendTermination(termination)).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
   void terminationWithAnotherReasonIsNoRetry() {
     startReplicated(AWAIT_RELEASE);
     sendUnconfirmed(getTerminateWorkflowExecutionMethod(), termination);

@@ -76,8 +76,17 @@ final class UnacknowledgedStops {
             failure -> {
               if (ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
                   && findVersion(key).equals(versionsByRequestHash.get(requestHash))) {
-                appliedVersion.set(findVersion(key));
-                return completedFuture(response.get());
+                return canBeRetry(key, request)
+                    .thenCompose(
+                        canBeRetry -> {
+                          if (!canBeRetry
+                              || !findVersion(key)
+                                  .equals(versionsByRequestHash.remove(requestHash))) {
+                            return failedFuture(failure);
+                          }
+                          appliedVersion.set(findVersion(key));
+                          return completedFuture(response.get());
+                        });
               }
               addStop(requestHash, appliedVersion.get());
               return failedFuture(failure);
@@ -91,6 +100,19 @@ final class UnacknowledgedStops {
               }
               return result;
             });
+  }
+
+  /** A termination by workflow ID must not succeed for a later run that has closed otherwise. */
+  private CompletableFuture<Boolean> canBeRetry(WorkflowKey key, Message request) {
+    return request instanceof TerminateWorkflowExecutionRequest termination
+            && termination.getWorkflowExecution().getRunId().isEmpty()
+        ? partition
+            .readWorkflow(key)
+            .thenApply(
+                snapshot ->
+                    ExecutionHandlers.isTerminationBy(
+                        snapshot.state().getRun().getCloseEvent(), termination))
+        : completedFuture(true);
   }
 
   private void addStop(long requestHash, OptionalLong appliedVersion) {
