@@ -34,13 +34,38 @@
 - **Cost.** While a tail arrives, each forked workflow takes one more call to the old site and one more pass, and the rest of its tail crosses the link twice. If the old site dies again, the part that has arrived is used 30 s later.
 - **Why the checks missed it.** `RandomSignalOrderTest` started the winner after the whole tail had arrived.
 
+## A signal shared the task of a result that an earlier task had seen
+
+- **Found by** the second tester. Code that clears its flag after the step lost the signal.
+- **Cause.** Nothing said which task had seen an outcome. `PrecedingSteps` inferred it from event IDs, and only for the tasks that had scheduled a step.
+- **Fix.** The receipts of signals and outcomes have a **task position**: the last workflow task that had started. Equal positions shared a task. An outcome also has the position of the task that scheduled its step.
+  That replaces the inference and its special case for buffered outcomes. `ReplayProgress` holds a signal while the winner's next task would get a signal and an outcome of different positions.
+- **Rejected.** The receiving site could derive the positions, but it gets the transitions singly, by three paths, and would have to store a cursor for each.
+  One task for each lost task would make every signal cost a task.
+- **What the extended random test found in this fix.**
+
+  | Symptom | Cause | Now |
+  | --- | --- | --- |
+  | A result got a task without the last signals of its task | A page of pending inputs ends at 1 MiB or 128 inputs | A page leaves its last task to the next. If one task fills it, `TailBarrier` holds the workflow's tasks until the next page |
+  | A signal lacked the results that followed it in its task (seed 46) | Only the last page salvaged those | Each page that ends a task does |
+  | The last signal of a task was held (seed 147) | Each signal was checked alone, and the lost steps can change between two pages | The signals of one task are released together |
+
+- **Tests.** `SignalOrderTest.signalFollowsTheTaskThatHadSeenTheLastResult`. `RandomSignalOrderTest` now has buffered inputs, checks the grouping in both directions, and has a variant whose tail arrives in parts.
+- **Cost.** A signal has 2 or 3 more bytes and an outcome 4 to 6, and up to 6 and 12 after a continue-as-new. A signal waits for one more task wherever a lost task had separated it from an outcome.
+  A tail from before format version 5 has no positions, so its signals wait only for a task that exists without any outcome.
+  If a signal was buffered behind a task that then failed, the winner still gets that task's inputs without it.
+
 ## Open
 
-- The signal shares a task with the last result even if a task of the losing branch had seen that result alone. Code that clears its flag after the step loses the signal, as it can with a slow worker.
-  A pending input does not say which task preceded it. The next step is to read that from the losing branch. `SignalOrderTest.signalFollowsTheTaskThatHadSeenTheLastResult` is the expected failure.
-- The steps of a run that the losing branch began by continue-as-new were not salvaged in the tester's script, so they do not hold a signal.
+**The steps after a lost continue-as-new or retry run again, so they do not hold a signal.** The winner's next run has another random ID, and a step key begins with the run ID.
+The signal follows the continue-as-new and the scheduling of the first step. `SignalOrderTest.signalFollowsTheSalvagedStepsOfTheNextRun` is the expected failure.
 
-Of that script's 51 workflows, in 17 shapes, 49 hung before the fix. In two runs after it, 5 and 4 hung, all of these two kinds.
+| Attempt | What broke |
+| --- | --- |
+| Derive the next run's ID from the previous run, its steps and the input. It was coded and simulated | Seed 7006, one of 48, failed `WinningBranchDispatchInvariant`: a worker decided the new run's first task from its cached copy of the lost run. `WorkerCachePolicy` could treat such IDs as it does a child's. It cannot tell how far the lost chain went, so after one forced failover every later run of every older chain would cost an eviction task |
+| Keep the IDs, and continue the step key across the runs. It was not coded | An activity that gives its run ID to another system would be skipped, and the answer would go to a run that does not exist. That is worse than a repetition |
+
+[Salvage by input](../../docs/repeated-steps.md#salvage-by-input) covers these steps for the types that an operator declares safe.
 
 ## What has no fix
 

@@ -76,10 +76,7 @@ public final class Activities {
       PendingActivity activity,
       ActivityTaskCompletedEventAttributes completion,
       @Nullable CompletedStep lostStep) {
-    StepReceipt.Builder receipt = createReceipt(activity);
-    if (lostStep != null) {
-      receipt.setSalvaged(true).setResultOriginId(CompletedInputs.getResultOriginId(lostStep));
-    }
+    StepReceipt.Builder receipt = createReceipt(decision, activity, lostStep);
     if (isSalvagedByInput(decision, activity)) {
       receipt.setInputKey(Fingerprints.getInputKey(activity.getAttributes()));
     }
@@ -103,7 +100,7 @@ public final class Activities {
     EventReferences.setReferences(outcome, activity.getScheduledEventId(), startedEventId);
     TransitionRecord.Builder record = TransitionRecord.newBuilder();
     if (!outcome.hasActivityTaskCanceledEventAttributes()) {
-      record.setFailedStep(createReceipt(activity));
+      record.setFailedStep(createReceipt(decision, activity, /* lostStep= */ null));
     }
     EventBuffer.addEvent(decision, outcome, record);
   }
@@ -130,11 +127,7 @@ public final class Activities {
     EventBuffer.addEvent(
         decision,
         event,
-        TransitionRecord.newBuilder()
-            .setFailedStep(
-                createReceipt(activity)
-                    .setSalvaged(true)
-                    .setResultOriginId(CompletedInputs.getResultOriginId(lostStep))));
+        TransitionRecord.newBuilder().setFailedStep(createReceipt(decision, activity, lostStep)));
     WorkflowTaskScheduler.notifyWorkflow(decision);
   }
 
@@ -150,12 +143,27 @@ public final class Activities {
         == RetryState.RETRY_STATE_IN_PROGRESS;
   }
 
-  private static StepReceipt.Builder createReceipt(PendingActivity activity) {
-    return StepReceipt.newBuilder()
-        .setStepKey(activity.getStepKey())
-        .setActivityId(activity.getAttributes().getActivityId())
-        .setActivityType(activity.getAttributes().getActivityType().getName())
-        .setAttempt(activity.getAttempt());
+  private static StepReceipt.Builder createReceipt(
+      Decision decision, PendingActivity activity, @Nullable CompletedStep lostStep) {
+    StepReceipt.Builder receipt =
+        StepReceipt.newBuilder()
+            .setStepKey(activity.getStepKey())
+            .setActivityId(activity.getAttributes().getActivityId())
+            .setActivityType(activity.getAttributes().getActivityType().getName())
+            .setAttempt(activity.getAttempt());
+    if (lostStep != null) {
+      return receipt
+          .setSalvaged(true)
+          .setResultOriginId(CompletedInputs.getResultOriginId(lostStep))
+          .setTaskPosition(lostStep.getReceipt().getTaskPosition())
+          .setSchedulingTaskPosition(lostStep.getReceipt().getSchedulingTaskPosition());
+    }
+    // A task's Completed event directly follows its Started event.
+    long startedEventId =
+        Math.max(0, activity.getAttributes().getWorkflowTaskCompletedEventId() - 1);
+    return receipt
+        .setTaskPosition(EventBuffer.getTaskPosition(decision))
+        .setSchedulingTaskPosition(EventBuffer.getTaskPosition(decision, startedEventId));
   }
 
   static void closeAsCanceled(

@@ -9,66 +9,65 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.CompletedStep;
-import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.protocol.transition.InputReceipt;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * The lost steps that were scheduled before a pending signal on its branch, and that the winner has
- * yet to schedule. It can also have passed them before their outcomes arrived.
- *
- * <p>The task that scheduled the last of them had not seen the signal, so the winner can get the
- * outcomes that it had seen. Any later outcome can have shared the signal's task, and must wait.
- *
- * @param lastStepKey the key of the last of those steps
- * @param seenOutcomeId the last outcome that its task is known to have seen, or {@link #MIN_ID}
- * @param bufferedOutcomeIds the later outcomes that it can have seen, in their order
+ * Relates lost steps to a pending signal of their branch. Their receipts tell which workflow task
+ * saw them first.
  */
-public record PrecedingSteps(
-    int stepCount,
-    long lastStepKey,
-    TransitionId seenOutcomeId,
-    List<TransitionId> bufferedOutcomeIds) {
-
+public final class PrecedingSteps {
   /** Precedes every outcome. */
   public static final TransitionId MIN_ID = TransitionIds.createId(0, 1);
 
-  /** {@code lostSteps} can include those that {@code decision} has salvaged. */
-  public static Optional<PrecedingSteps> findSteps(
-      Decision decision, Collection<CompletedStep> lostSteps, WorkflowInput signal) {
+  private PrecedingSteps() {}
+
+  /**
+   * Returns the keys of the steps that were scheduled before {@code signal}, and that the winner
+   * has yet to schedule. It can also have passed them before their outcomes arrived. {@code
+   * lostSteps} can include those that {@code decision} has salvaged.
+   */
+  static List<Long> listUnscheduledKeys(
+      Decision decision, Collection<CompletedStep> lostSteps, InputReceipt signal) {
     RunState run = decision.getParentState().getRun();
     long reachedEventId = findReachedEventId(run, lostSteps);
-    List<CompletedStep> steps =
+    return lostSteps.stream()
+        .filter(step -> endedBefore(step, signal) || wasScheduledBefore(step, signal))
+        .filter(step -> !isInRun(step, run) || getScheduledEventId(step) > reachedEventId)
+        .map(step -> step.getReceipt().getStepKey())
+        .toList();
+  }
+
+  /**
+   * Returns the last outcome before {@code signal} up to {@code maxPosition}, or {@link #MIN_ID}.
+   */
+  static TransitionId findLastOutcomeBefore(
+      Collection<CompletedStep> lostSteps, InputReceipt signal, long maxPosition) {
+    return findLastOutcome(
         lostSteps.stream()
-            .filter(step -> endedBefore(step, signal) || wasScheduledBefore(step, signal, run))
-            .filter(step -> !isInRun(step, run) || getScheduledEventId(step) > reachedEventId)
-            .toList();
-    if (steps.isEmpty()) {
-      return Optional.empty();
-    }
-    CompletedStep lastStep = findLastScheduled(steps);
-    List<CompletedStep> endedSteps =
-        lostSteps.stream().filter(step -> endedBefore(step, signal)).toList();
-    TransitionId seenOutcomeId =
-        endedSteps.stream()
-            .filter(step -> wasSeenBefore(step, lastStep))
-            .map(SalvageHandler::getOutcomeId)
-            .max(TransitionIds.ORDER)
-            .orElse(MIN_ID);
-    List<TransitionId> bufferedOutcomeIds =
-        endedSteps.stream()
-            .filter(step -> getEndEventId(step) == 0)
-            .map(SalvageHandler::getOutcomeId)
-            .filter(id -> TransitionIds.isAfter(id, seenOutcomeId))
-            .sorted(TransitionIds.ORDER)
-            .toList();
-    return Optional.of(
-        new PrecedingSteps(
-            steps.size(), lastStep.getReceipt().getStepKey(), seenOutcomeId, bufferedOutcomeIds));
+            .filter(
+                step ->
+                    endedBefore(step, signal)
+                        && step.getReceipt().getTaskPosition() <= maxPosition));
+  }
+
+  /** Returns the last outcome that shared the task of {@code signal}, or {@link #MIN_ID}. */
+  public static TransitionId findLastSharedOutcome(
+      Collection<CompletedStep> lostSteps, InputReceipt signal) {
+    return findLastOutcome(
+        lostSteps.stream()
+            .filter(
+                step ->
+                    signal.getTaskPosition() != 0
+                        && step.getReceipt().getTaskPosition() == signal.getTaskPosition()
+                        && hasSameOrigin(step, signal)));
+  }
+
+  private static TransitionId findLastOutcome(Stream<CompletedStep> steps) {
+    return steps.map(SalvageHandler::getOutcomeId).max(TransitionIds.ORDER).orElse(MIN_ID);
   }
 
   /** A step key covers all earlier steps of the run, so the winner has scheduled those too. */
@@ -86,43 +85,20 @@ public record PrecedingSteps(
         .orElse(0);
   }
 
-  private static CompletedStep findLastScheduled(List<CompletedStep> steps) {
-    String lastRunId =
-        Collections.max(
-                steps, Comparator.comparing(SalvageHandler::getOutcomeId, TransitionIds.ORDER))
-            .getRunId();
-    return steps.stream()
-        .filter(step -> step.getRunId().equals(lastRunId))
-        .max(Comparator.comparingLong(PrecedingSteps::getScheduledEventId))
-        .orElseThrow();
+  private static boolean endedBefore(CompletedStep step, InputReceipt signal) {
+    return TransitionIds.isAfter(signal.getOriginId(), SalvageHandler.getOutcomeId(step));
   }
 
-  private static boolean wasSeenBefore(CompletedStep step, CompletedStep laterStep) {
-    if (!step.getRunId().equals(laterStep.getRunId())) {
-      return TransitionIds.isAfter(
-          SalvageHandler.getOutcomeId(laterStep), SalvageHandler.getOutcomeId(step));
-    }
-    return getEndEventId(step) != 0 && getEndEventId(step) < getScheduledEventId(laterStep);
+  /** That includes the steps of a task during which the signal was buffered. */
+  private static boolean wasScheduledBefore(CompletedStep step, InputReceipt signal) {
+    long position = step.getReceipt().getSchedulingTaskPosition();
+    return position != 0 && position <= signal.getTaskPosition() && hasSameOrigin(step, signal);
   }
 
-  /** Returns the ID of the outcome's event or of the one before it, or 0 if it was buffered. */
-  private static long getEndEventId(CompletedStep step) {
-    return step.hasFailureEvent()
-        ? step.getFailureEvent().getEventId()
-        : step.getCompletion().getStartedEventId();
-  }
-
-  private static boolean endedBefore(CompletedStep step, WorkflowInput signal) {
-    return TransitionIds.isAfter(
-        signal.getReceipt().getOriginId(), SalvageHandler.getOutcomeId(step));
-  }
-
-  /** A buffered signal has no event ID, and its sender cannot have seen that task's steps. */
-  private static boolean wasScheduledBefore(
-      CompletedStep step, WorkflowInput signal, RunState run) {
-    return isInRun(step, run)
-        && step.getFailoverVersion() == signal.getEvent().getVersion()
-        && getScheduledEventId(step) < signal.getEvent().getEventId();
+  /** The positions of different branches are unrelated. */
+  private static boolean hasSameOrigin(CompletedStep step, InputReceipt signal) {
+    return SalvageHandler.getOutcomeId(step).getFailoverVersion()
+        == signal.getOriginId().getFailoverVersion();
   }
 
   private static boolean isInRun(CompletedStep step, RunState run) {

@@ -176,7 +176,9 @@ public final class SignalHandler {
     String requestId =
         request.getRequestId().isEmpty() ? decision.generateUuid() : request.getRequestId();
     InputReceipt.Builder receipt =
-        InputReceipt.newBuilder().setInputId(InputIds.forSignal(requestId));
+        InputReceipt.newBuilder()
+            .setInputId(InputIds.forSignal(requestId))
+            .setTaskPosition(EventBuffer.getTaskPosition(decision));
     return earlier == null ? receipt : receipt.setOriginId(decision.getContext().transitionId());
   }
 

@@ -1,6 +1,9 @@
 package dev.anabranch.engine.task;
 
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.BufferFlushed;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -34,6 +37,27 @@ public final class EventBuffer {
   /** Returns the event that {@code record} appends or buffers, or else the default instance. */
   public static HistoryEvent getNewEvent(TransitionRecord record) {
     return record.hasBufferedEvent() ? record.getBufferedEvent() : record.getEvent();
+  }
+
+  /**
+   * Returns the position of the last started workflow task, which does not see an event that is
+   * added now. Events with equal positions share their first task.
+   */
+  public static long getTaskPosition(Decision decision) {
+    RunState run = decision.getRun();
+    long startedEventId =
+        Runs.hasStartedTask(run) && !WorkflowTaskScheduler.isQueryTask(run)
+            ? run.getWorkflowTask().getStartedEventId()
+            : run.getPreviousStartedEventId();
+    return getTaskPosition(decision, startedEventId);
+  }
+
+  /** Orders the workflow tasks of a chain of runs. Returns 0 before format version 5. */
+  public static long getTaskPosition(Decision decision, long startedEventId) {
+    long runIndex = decision.getRun().getOrigin().getLineage().getRunIndex();
+    return decision.getContext().formatVersion() < FormatVersions.VERSION_5
+        ? 0
+        : (runIndex << Integer.SIZE) + startedEventId;
   }
 
   /** Appends or buffers {@code event}. Returns its ID, or 0 if it was buffered. */

@@ -41,6 +41,9 @@ public interface Partition {
 
   PendingInputDrainer getPendingInputDrainer();
 
+  /** Returns whether a running pass has re-injected only some signals of one lost workflow task. */
+  boolean hasIncompleteTask(WorkflowKey key);
+
   LoadQueue getLoadQueue();
 
   /** Lets a termination or deletion pass the quarantine of {@link WorkflowFailures}. */

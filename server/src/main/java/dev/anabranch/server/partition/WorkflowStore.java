@@ -23,8 +23,10 @@ import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.server.partition.store.WorkflowRows;
 import dev.anabranch.server.partition.timer.TimerIndex;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,6 +60,7 @@ public final class WorkflowStore implements Partition {
   private final ReadLimiter switchLimiter;
   private final ReadLimiter rebuildLimiter;
   private final RunDeletions deletions = new RunDeletions(this);
+  private final Set<WorkflowKey> incompleteTaskKeys = new HashSet<>();
   private PendingInputDrainer pendingInputDrainer = _ -> CompletableFuture.allOf();
   private ChildResultChecker childResultChecker =
       _ -> CompletableFuture.completedFuture(CheckResultResponse.getDefaultInstance());
@@ -205,6 +208,19 @@ public final class WorkflowStore implements Partition {
   @Override
   public PendingInputDrainer getPendingInputDrainer() {
     return pendingInputDrainer;
+  }
+
+  @Override
+  public boolean hasIncompleteTask(WorkflowKey key) {
+    return !incompleteTaskKeys.isEmpty() && incompleteTaskKeys.contains(key);
+  }
+
+  public void setIncompleteTask(WorkflowKey key, boolean isIncomplete) {
+    if (isIncomplete) {
+      incompleteTaskKeys.add(key);
+    } else {
+      incompleteTaskKeys.remove(key);
+    }
   }
 
   public ChildResultChecker getChildResultChecker() {

@@ -2,7 +2,11 @@ package dev.anabranch.systemtest.signals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import dev.anabranch.simulator.client.TextPayloads;
+import dev.anabranch.simulator.environment.Route;
+import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.StrandedTailFixture;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -19,12 +23,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The winner replays a random losing branch of parallel steps and signals. It schedules each step
- * with exactly the signals that the losing branch had seen, and sees no result without the signals
- * of that result's task. Results can reach an earlier task otherwise, as salvage permits.
+ * The winner replays a random losing branch of parallel steps and signals, some of which arrived
+ * during a task. It schedules each step with exactly the signals that the losing branch had seen.
+ * The results of a signal's task share a task with it, and all earlier results precede that task.
+ * Results can reach an earlier task otherwise, as salvage permits.
  */
 class RandomSignalOrderTest extends StrandedTailFixture {
+  private static final long[] REGRESSION_SEEDS = {46, 147};
   private static final int OPERATION_COUNT = 30;
+  private static final int LARGE_SIGNAL_BYTES = 150_000;
+  private static final int LINK_BYTES_PER_SECOND = 500_000;
   private static final String SIGNAL_PREFIX = "signal-";
 
   private final List<LostTask> lostTasks = new ArrayList<>();
@@ -35,20 +43,51 @@ class RandomSignalOrderTest extends StrandedTailFixture {
   private record LostTask(Set<String> seenInputs, List<Command> commands) {}
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("signalOrder.seedCount", 30));
+    return LongStream.concat(
+        LongStream.of(REGRESSION_SEEDS),
+        LongStream.rangeClosed(1, Long.getLong("signalOrder.seedCount", 30)));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void winnerDecidesWithTheSignalsThatTheLosingBranchHadSeen(long seed) {
-    runLosingBranch(new SplittableRandom(seed));
+    runLosingBranch(new SplittableRandom(seed), /* signalBytes= */ 0);
     forkAndHeal();
 
+    replayLosingBranch(seed);
+  }
+
+  /** An even seed has a worker that polls throughout, and an odd one a worker that starts late. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void winnerDecidesEquallyWhileTheTailArrivesInParts(long seed) {
+    runLosingBranch(new SplittableRandom(seed), LARGE_SIGNAL_BYTES);
+    east.killNodes();
+    forkAtCentral();
+    scenario.getNetwork().healAll();
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario
+        .getNetwork()
+        .limitBandwidth(
+            Route.matchReplication().and(Route.matchSite("east")), LINK_BYTES_PER_SECOND);
+    east.startNodes();
+    if (seed % 2 == 1) {
+      scenario.waitUntil("the first re-injection", () -> getSignals(central).size() > 1);
+      scenario.runFor(Duration.ofSeconds(2));
+    }
+
+    replayLosingBranch(seed);
+  }
+
+  private void replayLosingBranch(long seed) {
     int nextIndex = 0;
+    Set<String> previousInputs = Set.of();
     while (nextIndex < lostTasks.size()) {
       PollWorkflowTaskQueueResponse task = pollWorkflowTask(central);
-      Set<String> seenInputs = listInputs(task);
+      Set<String> seenInputs = listInputs(central, task);
       checkSignalsOfResults(seenInputs);
+      checkResultsOfSignals(previousInputs, seenInputs);
+      previousInputs = seenInputs;
       List<Command> commands = new ArrayList<>();
       while (nextIndex < lostTasks.size()
           && seenInputs.containsAll(lostTasks.get(nextIndex).seenInputs())) {
@@ -67,31 +106,44 @@ class RandomSignalOrderTest extends StrandedTailFixture {
     assertThat(getStepResults(central)).hasSize(stepCount).allMatch(text -> text.endsWith("@east"));
   }
 
-  private void runLosingBranch(SplittableRandom random) {
+  private void runLosingBranch(SplittableRandom random, int signalBytes) {
     sendSignal(east, SIGNAL_PREFIX + "first");
-    runLostTask(random.nextInt(1, 4));
-    boolean hasTask = false;
+    completeLostTask(pollWorkflowTask(east), random.nextInt(1, 4));
+    boolean hasUnseenInput = false;
+    PollWorkflowTaskQueueResponse startedTask = null;
     for (int index = 0; index < OPERATION_COUNT; index++) {
       int choice = random.nextInt(5);
-      if (choice < 2 && hasTask) {
-        runLostTask(random.nextInt(3));
-        hasTask = false;
-      } else if (choice < 4 && !attempts.isEmpty()) {
-        completeCharge(east, attempts.remove(random.nextInt(attempts.size())));
-        hasTask = true;
+      if (choice < 2 && startedTask == null && hasUnseenInput) {
+        startedTask = pollWorkflowTask(east);
+        hasUnseenInput = false;
       } else {
-        sendSignal(east, SIGNAL_PREFIX + index);
-        hasTask = true;
+        if (choice < 4 && !attempts.isEmpty()) {
+          completeCharge(east, attempts.remove(random.nextInt(attempts.size())));
+        } else {
+          sendRandomSignal(SIGNAL_PREFIX + index, random, signalBytes);
+        }
+        hasUnseenInput = true;
+      }
+      if (startedTask != null && (random.nextInt(3) > 0 || index == OPERATION_COUNT - 1)) {
+        completeLostTask(startedTask, random.nextInt(3));
+        startedTask = null;
       }
     }
     attempts.forEach(attempt -> completeCharge(east, attempt));
-    if (hasTask || !attempts.isEmpty()) {
-      runLostTask(0);
+    if (hasUnseenInput || !attempts.isEmpty()) {
+      completeLostTask(pollWorkflowTask(east), 0);
     }
   }
 
-  private void runLostTask(int newStepCount) {
-    PollWorkflowTaskQueueResponse task = pollWorkflowTask(east);
+  private void sendRandomSignal(String name, SplittableRandom random, int byteCount) {
+    byte[] data = new byte[byteCount];
+    random.nextBytes(data);
+    var request = scenario.getRequests().createSignal(WORKFLOW_ID, name).toBuilder();
+    request.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(data));
+    east.getClient().sendSignal(request.build());
+  }
+
+  private void completeLostTask(PollWorkflowTaskQueueResponse task, int newStepCount) {
     List<Command> commands = new ArrayList<>();
     for (int index = 0; index < newStepCount; index++) {
       stepCount++;
@@ -99,7 +151,7 @@ class RandomSignalOrderTest extends StrandedTailFixture {
     }
     completeTask(east, task, commands.toArray(Command[]::new));
     commands.forEach(_ -> attempts.add(startCharge(east)));
-    lostTasks.add(new LostTask(listInputs(task), commands));
+    lostTasks.add(new LostTask(listInputs(east, task), commands));
   }
 
   private void checkSignalsOfResults(Set<String> seenInputs) {
@@ -115,15 +167,39 @@ class RandomSignalOrderTest extends StrandedTailFixture {
     }
   }
 
+  private void checkResultsOfSignals(Set<String> previousInputs, Set<String> seenInputs) {
+    Set<String> earlierResults = Set.of();
+    for (LostTask lostTask : lostTasks) {
+      Set<String> signals = selectSignals(lostTask.seenInputs());
+      Set<String> results = Sets.difference(lostTask.seenInputs(), signals);
+      if (!seenInputs.containsAll(signals)) {
+        return;
+      }
+      if (!previousInputs.containsAll(signals) && hasNewSignal(lostTask)) {
+        assertThat(previousInputs).as("the inputs before %s", signals).containsAll(earlierResults);
+        assertThat(seenInputs).as("the inputs with %s", signals).containsAll(results);
+      }
+      earlierResults = results;
+    }
+  }
+
+  private boolean hasNewSignal(LostTask lostTask) {
+    int index = lostTasks.indexOf(lostTask);
+    return index == 0
+        || !lostTasks.get(index - 1).seenInputs().containsAll(selectSignals(lostTask.seenInputs()));
+  }
+
   private static Set<String> selectSignals(Set<String> inputs) {
     Set<String> signals = new HashSet<>(inputs);
     signals.removeIf(input -> !input.startsWith(SIGNAL_PREFIX));
     return signals;
   }
 
-  private static Set<String> listInputs(PollWorkflowTaskQueueResponse task) {
+  /** The task has only the first page of a large history. */
+  private static Set<String> listInputs(SimulatedSite site, PollWorkflowTaskQueueResponse task) {
     Set<String> inputs = new HashSet<>();
-    for (HistoryEvent event : task.getHistory().getEventsList()) {
+    for (HistoryEvent event :
+        site.getClient().getHistory(WORKFLOW_ID, "").subList(0, (int) task.getStartedEventId())) {
       String signalName = event.getWorkflowExecutionSignaledEventAttributes().getSignalName();
       if (signalName.startsWith(SIGNAL_PREFIX)) {
         inputs.add(signalName);

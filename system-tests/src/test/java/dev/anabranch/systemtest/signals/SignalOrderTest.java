@@ -243,9 +243,6 @@ class SignalOrderTest extends StrandedTailFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A re-injected signal shares the task of a result that an earlier task had seen",
-      withExceptions = AssertionError.class)
   void signalFollowsTheTaskThatHadSeenTheLastResult() {
     sendSignal(east, "invoice");
     runTask(east, createStep(1));
@@ -275,20 +272,29 @@ class SignalOrderTest extends StrandedTailFixture {
             records -> records.toString().contains("cancel"));
     scenario.runFor(Duration.ofSeconds(1));
 
-    assertThat(getStepResults(central)).hasSize(getSignals(central).contains("cancel") ? 2 : 1);
+    assertTasksOfCancellation(startWorkflowPoll());
   }
 
   @Test
   void pollingWorkerGetsNoResultWithoutTheSignalThatArrivesAfterIt() {
     strandCancellationBehindResult();
     var firstTask = startWorkflowPoll();
+
     restartEastOnLimitedLink();
-    assertThat(listNewEvents(firstTask)).containsExactly(SIGNAL, RESULT);
-    var nextTask = startWorkflowPoll();
 
-    completeTask(central, scenario.getScheduler().awaitResult(firstTask), createStep(3));
+    assertTasksOfCancellation(firstTask);
+  }
 
-    assertThat(listNewEvents(nextTask)).startsWith(RESULT, SIGNAL);
+  /** Requires the three tasks of the losing branch. */
+  private void assertTasksOfCancellation(
+      CompletableFuture<PollWorkflowTaskQueueResponse> firstTask) {
+    assertThat(listNewEvents(firstTask)).containsExactly(SIGNAL);
+    var secondTask = startWorkflowPoll();
+    completeTask(central, scenario.getScheduler().awaitResult(firstTask));
+    assertThat(listNewEvents(secondTask)).containsExactly(RESULT);
+    var thirdTask = startWorkflowPoll();
+    completeTask(central, scenario.getScheduler().awaitResult(secondTask), createStep(3));
+    assertThat(listNewEvents(thirdTask)).containsExactly(RESULT, SIGNAL, RESULT);
     finishScenario();
   }
 
@@ -318,6 +324,45 @@ class SignalOrderTest extends StrandedTailFixture {
         .getNetwork()
         .limitBandwidth(Route.matchReplication().and(Route.matchSite("east")), 100_000);
     east.startNodes();
+  }
+
+  @Test
+  void signalFollowsAContinueAsNewAndTheFirstStepOfTheNextRun() {
+    replayIntoNextRun();
+
+    assertThat(listEvents()).startsWith(SCHEDULED).contains("ship");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The steps after a lost continue-as-new run again, and a signal overtakes them",
+      withExceptions = AssertionError.class)
+  void signalFollowsTheSalvagedStepsOfTheNextRun() {
+    replayIntoNextRun();
+
+    assertThat(listEvents()).containsExactly(SCHEDULED, COMPLETED);
+  }
+
+  private void replayIntoNextRun() {
+    Command.Builder continuation =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION);
+    continuation
+        .getContinueAsNewWorkflowExecutionCommandAttributesBuilder()
+        .setInput(scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)));
+    sendSignal(east, "invoice");
+    runTask(east, continuation.build());
+    for (int number = 1; number <= 2; number++) {
+      runTask(east, createStep(number));
+      completeCharge(east, startCharge(east));
+    }
+    sendSignal(east, "ship");
+    forkAndHeal();
+
+    runTask(central, continuation.build());
+    scenario.runFor(PASS_DURATION);
+    runTask(central, createStep(1));
+    scenario.runFor(PASS_DURATION);
   }
 
   /** A winner that awaits the signal for 3 s sends the same commands, and must get it at once. */

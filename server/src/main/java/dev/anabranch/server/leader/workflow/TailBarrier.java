@@ -14,8 +14,8 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Withdraws the tasks of a workflow while {@link WorkflowTransaction#awaitsOwnTail} holds, so that
- * the tasks behind them proceed. Confined to the partition's loop.
+ * Withdraws the tasks of a workflow while it has only a part of its tail, so that the tasks behind
+ * them proceed. Confined to the partition's loop.
  */
 final class TailBarrier {
   private static final Backoff CHECK_BACKOFF =
@@ -28,6 +28,10 @@ final class TailBarrier {
   TailBarrier(Partition partition, TaskBacklog backlog) {
     this.partition = partition;
     this.backlog = backlog;
+  }
+
+  boolean holdsTasks(WorkflowTransaction update) {
+    return update.awaitsOwnTail() || partition.hasIncompleteTask(update.getKey());
   }
 
   void deferTask(WorkflowKey key, QueueKey queue, TaskHint hint) {
@@ -60,7 +64,7 @@ final class TailBarrier {
   private boolean tryRestoreTasks(WorkflowTransaction update) {
     WorkflowState state = update.getDecision().getParentState();
     var tasks = TaskBacklog.listTasks(state);
-    if (!tasks.isEmpty() && update.awaitsOwnTail()) {
+    if (!tasks.isEmpty() && holdsTasks(update)) {
       return false;
     }
     waitingKeys.remove(update.getKey());

@@ -228,7 +228,7 @@ final class TaskStarter {
                 candidate.type() == queue.getType()
                     && candidate.scheduledEventId() == hint.getScheduledEventId()
                     && candidate.taskQueue().equals(hint.getNormalQueue()));
-    if (task != null && update.awaitsOwnTail()) {
+    if (task != null && tailBarrier.holdsTasks(update)) {
       tailBarrier.deferTask(update.getKey(), QueueKey.fromProto(queue), hint);
       return completedFuture(StartedTasks.NONE);
     }
@@ -359,8 +359,8 @@ final class TaskStarter {
   }
 
   /** Returns the tasks that can start for an idle poll. The others start from the backlog. */
-  private static List<DispatchableTask> listTasks(WorkflowTransaction update) {
-    if (update.awaitsOwnTail()) {
+  private List<DispatchableTask> listTasks(WorkflowTransaction update) {
+    if (tailBarrier.holdsTasks(update)) {
       return new ArrayList<>();
     }
     Decision decision = update.getDecision();

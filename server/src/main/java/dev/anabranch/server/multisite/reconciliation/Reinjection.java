@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.PrecedingSteps;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -13,6 +14,7 @@ import dev.anabranch.server.partition.PendingInputDrainer;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.partition.entry.InputLookup;
 import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.entry.WorkflowSnapshot;
@@ -90,7 +92,8 @@ final class Reinjection {
         new Reinjection(
             store, pendingInputs, holds, key, tipId, /* precedesClose= */ false, endAction);
     reinjection.runStep(Step.READ_PAGE, completedFuture(null));
-    return reinjection.result;
+    return reinjection.result.whenComplete(
+        (_, _) -> store.setIncompleteTask(key, /* isIncomplete= */ false));
   }
 
   /** See {@link PendingInputDrainer}. The dirty flag stays, and another pass can run meanwhile. */
@@ -187,11 +190,8 @@ final class Reinjection {
     if (hasSkippedRow || absentInputs.isEmpty()) {
       return finishPage(entry, lookup, page);
     }
-    if (!precedesClose) {
-      holds.prepareDecision(entry, absentInputs.getFirst());
-      if (holds.tryAwaitTail(entry)) {
-        return completedFuture(Step.FINISH);
-      }
+    if (!precedesClose && holds.tryAwaitTail(entry)) {
+      return completedFuture(Step.FINISH);
     }
     CompletableFuture<ReinjectionDecision.Outcome> decision =
         store
@@ -199,15 +199,7 @@ final class Reinjection {
             .decide(
                 entry,
                 lookup,
-                update ->
-                    ReinjectionDecision.reinjectInputs(
-                        store.getContext(),
-                        update,
-                        absentInputs,
-                        history,
-                        precedesClose,
-                        resultChecks,
-                        signal -> holds.tryHoldSignal(entry, update, signal)));
+                update -> reinjectPage(entry, update, absentInputs, page.isLast(), history));
     // A switch that loses only these copies also writes their rows again.
     knownTipId = entry.getTree().getWinningTipId();
     List<WorkflowInput> remainingInputs = deletePresentRows(entry, lookup, absentInputs);
@@ -240,11 +232,58 @@ final class Reinjection {
   }
 
   /**
+   * The next page can have more signals of the last one's task. They are left to that page, unless
+   * they fill this one. No task starts then until the rest has followed.
+   */
+  private ReinjectionDecision.Outcome reinjectPage(
+      WorkflowEntry entry,
+      WorkflowTransaction update,
+      List<WorkflowInput> inputs,
+      boolean isLastPage,
+      @Nullable RunHistory history) {
+    boolean canTaskContinue =
+        !isLastPage && !precedesClose && inputs.getLast().getReceipt().getTaskPosition() != 0;
+    List<WorkflowInput> nextInputs = canTaskContinue ? omitLastTask(inputs) : inputs;
+    ReinjectionDecision.Outcome outcome =
+        ReinjectionDecision.reinjectInputs(
+            store.getContext(),
+            update,
+            nextInputs,
+            history,
+            precedesClose,
+            resultChecks,
+            signal -> holds.tryHoldSignal(entry, update, signal));
+    boolean isCompleted = outcome == ReinjectionDecision.Outcome.COMPLETED;
+    boolean hasOmittedTask = nextInputs.size() < inputs.size();
+    if (isCompleted && (isLastPage || hasOmittedTask)) {
+      SignalHolds.salvageSharedOutcomes(entry, update, nextInputs.getLast());
+    }
+    if (!precedesClose) {
+      store.setIncompleteTask(key, isCompleted && canTaskContinue && !hasOmittedTask);
+    }
+    return outcome;
+  }
+
+  /** Returns all {@code inputs} if they have one task position. */
+  private static List<WorkflowInput> omitLastTask(List<WorkflowInput> inputs) {
+    long position = inputs.getLast().getReceipt().getTaskPosition();
+    int endIndex = inputs.size();
+    while (endIndex > 0 && inputs.get(endIndex - 1).getReceipt().getTaskPosition() == position) {
+      endIndex--;
+    }
+    return endIndex == 0 ? inputs : inputs.subList(0, endIndex);
+  }
+
+  /**
    * A later row can have been written since {@code page} was read, so the bound stays within it.
    */
   private void advanceMinPendingOrigin(
       WorkflowEntry entry, PendingInputs.Page page, List<WorkflowInput> remainingInputs) {
-    if (!page.inputs().isEmpty() && entry.getHead().hasMinPendingOriginId()) {
+    if (!remainingInputs.isEmpty()
+        && ReinjectionHandler.isClientSignal(remainingInputs.getFirst())) {
+      // SignalHolds releases the outcomes before a signal.
+      store.getHeads().setMinPendingOriginId(entry, PrecedingSteps.MIN_ID);
+    } else if (!page.inputs().isEmpty() && entry.getHead().hasMinPendingOriginId()) {
       WorkflowInput bound =
           remainingInputs.isEmpty() ? page.inputs().getLast() : remainingInputs.getFirst();
       store.getHeads().setMinPendingOriginId(entry, bound.getReceipt().getOriginId());

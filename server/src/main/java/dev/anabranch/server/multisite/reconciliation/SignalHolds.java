@@ -3,6 +3,7 @@ package dev.anabranch.server.multisite.reconciliation;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.engine.reconciliation.PrecedingSteps;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.reconciliation.ReplayProgress;
 import dev.anabranch.engine.run.RunTimeouts;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Transitions;
@@ -10,6 +11,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingTimer;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowTransaction;
@@ -23,12 +25,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a signal pending while the winner replays the lost steps that preceded it.
+ * Keeps a signal pending while the winner replays what preceded it, as {@link ReplayProgress}
+ * tells. The outcomes that shared the signal's task wait with it.
  *
  * <p>The winner can also be on another path, and need the signal to continue. So the signal waits
- * only for a workflow task, and for a further one only if the last has scheduled a lost step. It
- * never waits for a timer, which can be its own deadline. Nothing is stored: a new leader starts
- * the wait again.
+ * only for a workflow task, and for a further one only if the last has used a lost step. It never
+ * waits for a timer, which can be its own deadline. Nothing is stored: a new leader starts the wait
+ * again.
  */
 final class SignalHolds {
   /** A signal must reach the winning branch without any worker too (R7). */
@@ -47,14 +50,8 @@ final class SignalHolds {
 
   /** The progress of one workflow. It outlasts a signal, so that the next does not wait again. */
   private static final class Hold {
-    int unusedStepCount = -1;
+    final ReplayProgress progress = new ReplayProgress();
     long expiryNanos;
-    int precedingStepCount;
-    long lastStepKey;
-    String runId = "";
-
-    /** The wait ends when a task that started at or after this event has completed. */
-    long minStartedEventId;
 
     /** Whether the winner has scheduled only steps that no losing branch has at that position. */
     boolean hasDiverged;
@@ -71,22 +68,13 @@ final class SignalHolds {
   }
 
   /**
-   * Call it before a pass decides on {@code firstInput}. The pipeline would otherwise salvage all
-   * outcomes before that input, although a held signal needs some to wait.
-   */
-  void prepareDecision(WorkflowEntry entry, WorkflowInput firstInput) {
-    cancelWakeup(holds.get(entry.getKey()));
-    if (ReinjectionHandler.isClientSignal(firstInput)) {
-      store.getHeads().setMinPendingOriginId(entry, PrecedingSteps.MIN_ID);
-    }
-  }
-
-  /**
-   * Returns whether a pass must leave the inputs and outcomes pending, because others that shared
-   * their workflow tasks can be yet to arrive. If so, another pass follows.
+   * Call it before a pass decides. Returns whether it must leave the inputs and outcomes pending,
+   * because others that shared their workflow tasks can be yet to arrive. If so, another pass
+   * follows.
    */
   boolean tryAwaitTail(WorkflowEntry entry) {
     WorkflowKey key = entry.getKey();
+    cancelWakeup(holds.get(key));
     cancelTailCheck(key);
     if (!store.getLagWindows().awaitsLosingTail(key, entry.getTree())) {
       return false;
@@ -104,50 +92,32 @@ final class SignalHolds {
   boolean tryHoldSignal(WorkflowEntry entry, WorkflowTransaction update, WorkflowInput signal) {
     WorkflowKey key = entry.getKey();
     Decision decision = update.getDecision();
-    if (!entry.hasSalvageableSteps()
-        || !decision.hasOpenRun()
-        || (holds.size() >= MAX_WORKFLOW_COUNT && !holds.containsKey(key))) {
+    boolean canCreateHold = entry.hasSalvageableSteps() && holds.size() < MAX_WORKFLOW_COUNT;
+    if (!decision.hasOpenRun() || !(canCreateHold || holds.containsKey(key))) {
       return false;
     }
-    PrecedingSteps steps =
-        PrecedingSteps.findSteps(decision, entry.getSalvageableSteps(), signal).orElse(null);
-    if (steps == null) {
-      return false;
-    }
-    Hold hold = holds.computeIfAbsent(key, _ -> new Hold());
-    hold.salvageBoundId = salvageSeenOutcomes(update, steps, signal);
-    recordProgress(hold, entry, decision, steps);
-    boolean awaitsResult = update.awaitsOmittedResult();
-    if (!awaitsResult && !decision.getRun().hasWorkflowTask()) {
-      hold.minStartedEventId = 0;
-    }
+    Hold hold = holds.computeIfAbsent(key, _ -> createHold());
+    Map<Long, CompletedStep> lostSteps = entry.getSalvageableStepsByKey();
+    hold.progress.recordDecision(decision);
+    hold.salvageBoundId = hold.progress.findSalvageBound(decision, lostSteps, signal.getReceipt());
+    update.salvageStepsBefore(hold.salvageBoundId);
+    ReinjectionHandler.prepareSignal(decision, signal);
+    boolean mustWait =
+        hold.progress.awaitsTask(decision, lostSteps, signal.getReceipt())
+            || update.awaitsOmittedResult();
     Duration timeout = getRemainingTime(hold, decision);
-    if (hold.hasDiverged
-        || !timeout.isPositive()
-        || (!awaitsResult
-            && decision.getRun().getPreviousStartedEventId() >= hold.minStartedEventId)) {
+    if (!mustWait || hold.hasDiverged || !timeout.isPositive()) {
       return false;
     }
     hold.wakeup = store.getSession().getLoop().schedule(timeout, () -> passRequester.accept(key));
     return true;
   }
 
-  /**
-   * A buffered outcome is salvaged only if the run cannot continue without it. Returns the last.
-   */
-  private static TransitionId salvageSeenOutcomes(
-      WorkflowTransaction update, PrecedingSteps steps, WorkflowInput signal) {
-    TransitionId boundId = steps.seenOutcomeId();
-    update.salvageStepsBefore(boundId);
-    ReinjectionHandler.prepareSignal(update.getDecision(), signal);
-    for (TransitionId outcomeId : steps.bufferedOutcomeIds()) {
-      if (update.getDecision().getRun().hasWorkflowTask() || update.awaitsOmittedResult()) {
-        break;
-      }
-      boundId = outcomeId;
-      update.salvageStepsBefore(boundId);
-    }
-    return boundId;
+  /** Call it once {@code update} has re-injected {@code input}, the last of its lost task. */
+  static void salvageSharedOutcomes(
+      WorkflowEntry entry, WorkflowTransaction update, WorkflowInput input) {
+    update.salvageStepsBefore(
+        PrecedingSteps.findLastSharedOutcome(entry.getSalvageableSteps(), input.getReceipt()));
   }
 
   /**
@@ -164,8 +134,15 @@ final class SignalHolds {
   /** Requests a pass if {@code update} ends the workflow task for which a signal waits. */
   void observeDecision(WorkflowTransaction update) {
     Hold hold = holds.isEmpty() ? null : holds.get(update.getKey());
-    if (hold == null || hold.wakeup == null) {
+    if (hold == null) {
       return;
+    }
+    boolean hasSalvaged = hold.progress.recordDecision(update.getDecision());
+    if (hold.wakeup == null) {
+      return;
+    }
+    if (hasSalvaged) {
+      hold.expiryNanos = getNowNanos() + TASK_TIMEOUT.toNanos();
     }
     RunState before = update.getDecision().getParentState().getRun();
     RunState after = update.getDecision().getRun();
@@ -201,27 +178,10 @@ final class SignalHolds {
     }
   }
 
-  private void recordProgress(
-      Hold hold, WorkflowEntry entry, Decision decision, PrecedingSteps steps) {
-    RunState run = decision.getRun();
-    int salvagedCount =
-        Math.max(
-            0, decision.getParentState().getRun().getActivitiesCount() - run.getActivitiesCount());
-    int unusedStepCount = entry.getSalvageableSteps().size() - salvagedCount;
-    boolean hasUsedStep = unusedStepCount != hold.unusedStepCount;
-    if (hasUsedStep) {
-      hold.expiryNanos = getNowNanos() + TASK_TIMEOUT.toNanos();
-    }
-    if (hasUsedStep
-        || steps.stepCount() != hold.precedingStepCount
-        || steps.lastStepKey() != hold.lastStepKey
-        || !run.getRunId().equals(hold.runId)) {
-      hold.minStartedEventId = run.getNextEventId();
-    }
-    hold.unusedStepCount = unusedStepCount;
-    hold.precedingStepCount = steps.stepCount();
-    hold.lastStepKey = steps.lastStepKey();
-    hold.runId = run.getRunId();
+  private Hold createHold() {
+    Hold hold = new Hold();
+    hold.expiryNanos = getNowNanos() + TASK_TIMEOUT.toNanos();
+    return hold;
   }
 
   private Duration getRemainingTime(Hold hold, Decision decision) {
