@@ -28,6 +28,7 @@
 - **Found by** a third tester (a model). A parallel leg charged 12 of 12 canceled shipments. With a worker that started late, release 0.4.0 was right, so that part was a regression of the holds.
 - **Cause.** A tail arrives in parts, and each part was used at once. The result was salvaged before its signal had arrived. A second path had the same effect: between the signal's arrival and its pass, any decision salvaged the outcomes before it.
 - **Fix.** Nothing of a losing tail is carried over until the workflow has all of it. `LagWindows.awaitsLosingTail` fetches the rest, and the end of the fetch starts the pass. A signal's row sets the bound of salvage to `MIN_ID`, so only a pass releases earlier outcomes.
+- **On real processes,** a polling Python worker charged 12 of 12 before the fix, and a late one 1 of 12. Neither charged any after it.
 - **Rejected.** Asking the old site only while the last losing task is yet to arrive saves most calls. It misses a signal that arrived during a step whose outcome is in a later part.
 - **Tests.** `SignalOrderTest.signalJoinsTheTaskOfAResultThatIsAlreadySalvaged` and `pollingWorkerGetsNoResultWithoutTheSignalThatArrivesAfterIt`.
   Three cases of `SalvageByInputTest` killed the old site at the first use of a partial tail. They now kill it at the arrival of that part, and assert the same.
@@ -50,6 +51,7 @@
   | A signal lacked the results that followed it in its task (seed 46) | Only the last page salvaged those | Each page that ends a task does |
   | The last signal of a task was held (seed 147) | Each signal was checked alone, and the lost steps can change between two pages | The signals of one task are released together |
 
+- **On real processes,** with a Python worker that polled throughout or started late, 0 of 12 such orders completed before the fix, and all after it.
 - **Tests.** `SignalOrderTest.signalFollowsTheTaskThatHadSeenTheLastResult`. `RandomSignalOrderTest` now has buffered inputs, checks the grouping in both directions, and has a variant whose tail arrives in parts.
 - **Cost.** A signal has 2 or 3 more bytes and an outcome 4 to 6, and up to 6 and 12 after a continue-as-new. A signal waits for one more task wherever a lost task had separated it from an outcome.
   A tail from before format version 5 has no positions, so its signals wait only for a task that exists without any outcome.
