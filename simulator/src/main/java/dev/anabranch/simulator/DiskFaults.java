@@ -82,6 +82,9 @@ final class DiskFaults {
       if (site.getNodes().size() >= 3 && damagedSites.add(site.getName())) {
         SimulatedNode node = WeightedChoice.drawUniformly(pageRandom, site.getNodes());
         new PageFaults(node, scheduleAction, coverage, pageRandom.split()).scheduleNextFault();
+        scenario
+            .getNetwork()
+            .addFrameListener(new PageFetchKills(node, scheduleAction, coverage)::observeFrame);
       }
     }
   }

@@ -99,7 +99,7 @@ final class PageFaults {
       int groupNumber = Integer.parseInt(path.substring(DIRECTORY.length()));
       verifyBackup(GroupId.forPartition(groupNumber - GroupId.forPartition(0).getNumber()));
       if (random.nextInt(20) == 0) {
-        restartNodeLater("kill-during-repair", path);
+        restartNodeLater("kill-after-page-damage", path);
       }
     }
   }
@@ -115,7 +115,7 @@ final class PageFaults {
     }
     node.start();
     if (random.nextBoolean()) {
-      restartNodeLater("kill-during-copy", path);
+      restartNodeLater("kill-after-page-loss", path);
     }
   }
 

@@ -19,6 +19,8 @@ record QueueLimits(
   static final String FIRST_KEY = "first";
   static final QueueLimits NONE =
       new QueueLimits(UNLIMITED, UNLIMITED, UNLIMITED, UNLIMITED, UNLIMITED);
+  static final QueueLimits SUSPENDED =
+      new QueueLimits(0, UNLIMITED, UNLIMITED, UNLIMITED, UNLIMITED);
   static final QueueLimits FINAL = new QueueLimits(UNLIMITED, UNLIMITED, 16, 12, 1);
 
   static QueueLimits drawLimits(RandomGenerator random) {

@@ -94,7 +94,8 @@ public final class RandomSimulation {
   }
 
   /**
-   * Injects no fault, always adds {@link TaskQueueLoad}, and checks {@link IdlePollerInvariant}.
+   * Injects no fault, always adds {@link TaskQueueLoad}, and checks {@link IdlePollerInvariant}. An
+   * even seed ends its workload with a backlog that outlasts the offers of its tasks.
    */
   public void disableFaults() {
     injectsFaults = false;
@@ -160,7 +161,7 @@ public final class RandomSimulation {
       faults.start();
     }
     checkBacklogPeriodically(scenario, 0);
-    runFaults(scenario, options, faults);
+    runFaults(scenario, options, faults, queueLoad);
 
     workloads.forEach(Workload::stop);
     queueLoad.ifPresent(TaskQueueLoad::startCleanup);
@@ -181,6 +182,8 @@ public final class RandomSimulation {
           "the end of all writes", () -> workloads.stream().noneMatch(Workload::hasWriteInFlight));
       scenario.finish();
     } while (!findOpenTrees(scenario).isEmpty());
+    scenario.getNodes().stream().filter(SimulatedNode::isReady).forEach(scenario::checkIndexes);
+    new BacklogCountInvariant(scenario, coverage).awaitAgreement();
     countCoverage(scenario);
   }
 
@@ -207,11 +210,16 @@ public final class RandomSimulation {
     load.start();
     if (!injectsFaults) {
       new IdlePollerInvariant(scenario, workers, load::getLimits, coverage).checkPeriodically();
+      new BacklogCountInvariant(scenario, coverage).checkPeriodically();
     }
     return Optional.of(load);
   }
 
-  private void runFaults(Scenario scenario, ScenarioOptions options, FaultSchedule faults) {
+  private void runFaults(
+      Scenario scenario,
+      ScenarioOptions options,
+      FaultSchedule faults,
+      Optional<TaskQueueLoad> queueLoad) {
     long variant = injectsFaults ? options.seed() % SEEDS_PER_VARIANT_CYCLE : 0;
     SiteRestores restores =
         variant == RESTORE_VARIANT
@@ -221,6 +229,9 @@ public final class RandomSimulation {
       restores.createBackups();
     }
     scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45) + (reclaimsTombstones ? 30 : 0)));
+    if (!injectsFaults && options.seed() % 2 == 0) {
+      queueLoad.orElseThrow().suspendDispatch();
+    }
     faults.stop();
     if (restores != null) {
       restores.restoreSites();
@@ -271,7 +282,7 @@ public final class RandomSimulation {
   private void checkBacklogPeriodically(Scenario scenario, int checkCount) {
     SimulatedNode node = scenario.getNodes().get(checkCount % scenario.getNodes().size());
     if (node.isReady()) {
-      scenario.checkBacklog(node);
+      scenario.checkIndexes(node);
     }
     scheduler.schedule(
         BACKLOG_CHECK_INTERVAL, () -> checkBacklogPeriodically(scenario, checkCount + 1));

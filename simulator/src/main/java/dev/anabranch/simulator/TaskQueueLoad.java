@@ -28,6 +28,12 @@ final class TaskQueueLoad {
   private static final int MAX_DURATION_MILLIS = 5_000;
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(2);
 
+  /** Longer than an offer without a fairness key lasts, so that only its row can restore it. */
+  private static final Duration SUSPENSION_DURATION = Duration.ofSeconds(30);
+
+  /** Longer than {@link IdlePollerInvariant} lets a task wait for the end of another. */
+  private static final Duration LONG_STEP_DURATION = Duration.ofSeconds(4);
+
   private final Scenario scenario;
   private final Workload workload;
   private final WorkerPool workers;
@@ -37,6 +43,7 @@ final class TaskQueueLoad {
   private final SplittableRandom random;
 
   private QueueLimits limits = QueueLimits.NONE;
+  private boolean isSuspended;
 
   TaskQueueLoad(Scenario scenario, Workload workload, WorkerPool workers, Coverage coverage) {
     this.scenario = scenario;
@@ -51,11 +58,15 @@ final class TaskQueueLoad {
     return limits;
   }
 
-  /** Runs until the workload stops. */
+  /** Runs until the workload stops or {@link #suspendDispatch} is called. */
   void start() {
     workload.scheduleOperation(
         drawDuration(MAX_INTERVAL_MILLIS),
         () -> {
+          // A change of a waiting activity would write its row again, and so hide a lost one.
+          if (isSuspended) {
+            return;
+          }
           switch (random.nextInt(16)) {
             case 0 -> stopWorkers();
             case 1, 2, 3, 4 -> changeLimits();
@@ -63,6 +74,29 @@ final class TaskQueueLoad {
           }
           start();
         });
+  }
+
+  /**
+   * Sets the queue's rate to 0 until the cleanup, starts workflows with long overlapping steps, and
+   * runs the simulation meanwhile.
+   */
+  void suspendDispatch() {
+    coverage.addCount("tasks.long-backlogs", 1);
+    isSuspended = true;
+    limits = QueueLimits.SUSPENDED;
+    workload.sendWrite(AdminServiceGrpc.getUpdateTaskQueueMethod(), limits.toRequest());
+    scenario.runFor(CLEANUP_INTERVAL);
+    List<String> fairnessKeys = List.of("", QueueLimits.FIRST_KEY, "second");
+    for (int index = 0; index < fairnessKeys.size(); index++) {
+      scenario
+          .getSites()
+          .getFirst()
+          .getClient()
+          .startWorkflow(
+              Scenario.NAMESPACE + "-backlog-" + index,
+              new Step.RunOverlappingActivities(LONG_STEP_DURATION, fairnessKeys.get(index)));
+    }
+    scenario.runFor(SUSPENSION_DURATION);
   }
 
   /**

@@ -20,6 +20,7 @@ public final class VirtualClock implements NodeClock {
   private long monotonicOriginNanos;
   private long suspendedNanos;
   private long wallClockOriginMillis = START_TIME.toEpochMilli();
+  private long maxWallClockMillis;
 
   VirtualClock(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -37,7 +38,14 @@ public final class VirtualClock implements NodeClock {
 
   @Override
   public long getWallClockMillis() {
-    return wallClockOriginMillis + getElapsedNanos() / NANOS_PER_MILLI;
+    long nowMillis = wallClockOriginMillis + getElapsedNanos() / NANOS_PER_MILLI;
+    maxWallClockMillis = Math.max(maxWallClockMillis, nowMillis);
+    return nowMillis;
+  }
+
+  /** Returns the latest time that any reading of the wall clock has returned, including one now. */
+  public long getMaxWallClockMillis() {
+    return Math.max(maxWallClockMillis, getWallClockMillis());
   }
 
   /** Moves the wall clock by {@code offset}, which can be negative. */

@@ -4,27 +4,15 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
-import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.DispatchableTasks;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.partition.HistoryBlock;
-import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.store.PartitionTable;
-import dev.anabranch.server.partition.store.WorkflowKey;
 import dev.anabranch.simulator.ledger.PartitionRows;
 import dev.anabranch.simulator.ledger.StoredReplicas;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.function.Consumer;
 
 /** Every replica has one backlog row for each waiting task of its stored states, and no other. */
 final class BacklogInvariant implements Invariant {
@@ -81,25 +69,9 @@ final class BacklogInvariant implements Invariant {
   }
 
   private Multiset<String> listTasks(KeyValueReader store, int partitionIndex) {
-    List<WorkflowState> states = new ArrayList<>();
-    PartitionRows.scanTable(
-        store,
-        partitionIndex,
-        PartitionTable.WORKFLOW_HEAD,
-        (fields, value) -> {
-          String namespaceId = fields.readString();
-          fields.readInt();
-          WorkflowKey key = new WorkflowKey(namespaceId, fields.readString());
-          WorkflowHead head =
-              PartitionRows.parseRow(WorkflowHead.parser(), ByteString.copyFrom(value));
-          TransitionId tipId = findLastId(store, partitionIndex, key);
-          states.add(
-              head.getRebuilding() || !TransitionIds.isAfter(tipId, head.getState().getTipId())
-                  ? head.getState()
-                  : folds.getState(key.workflowId(), tipId));
-        });
     Multiset<String> tasks = TreeMultiset.create();
-    for (WorkflowState state : states) {
+    for (StoredWorkflow workflow : StoredWorkflow.readWorkflows(store, partitionIndex, folds)) {
+      WorkflowState state = workflow.state();
       for (DispatchableTask task :
           DispatchableTasks.getTasks(state, state.getTipId().getFailoverVersion())) {
         boolean isSticky = !task.stickyQueue().isEmpty();
@@ -112,34 +84,6 @@ final class BacklogInvariant implements Invariant {
       }
     }
     return tasks;
-  }
-
-  /** A head row omits the transitions that have extended its last segment. */
-  private static TransitionId findLastId(
-      KeyValueReader store, int partitionIndex, WorkflowKey key) {
-    List<TransitionId> ids = new ArrayList<>(List.of(TransitionId.getDefaultInstance()));
-    readLastRow(
-        store,
-        PartitionRows.buildStoreKey(
-            partitionIndex, PartitionTable.TRANSITION.startKey(key).build()),
-        row -> ids.add(PartitionRows.parseRow(Transition.parser(), row).getId()));
-    readLastRow(
-        store,
-        PartitionRows.buildStoreKey(
-            partitionIndex, PartitionTable.HISTORY_BLOCK.startKey(key).build()),
-        row -> ids.add(PartitionRows.parseRow(HistoryBlock.parser(), row).getLastId()));
-    return Collections.max(ids, TransitionIds.ORDER);
-  }
-
-  private static void readLastRow(
-      KeyValueReader store, byte[] prefix, Consumer<ByteString> consumer) {
-    store.scanReverse(
-        prefix,
-        KeyBuilder.getPrefixEnd(prefix),
-        (_, value) -> {
-          consumer.accept(ByteString.copyFrom(value));
-          return false;
-        });
   }
 
   private static String formatTask(

@@ -41,6 +41,7 @@ public final class InvariantMonitor implements WorkerListener {
   private final MultiSiteInvariant multiSiteInvariant;
   private final StateFoldInvariant foldInvariant;
   private final BacklogInvariant backlogInvariant;
+  private final IndexInvariant indexInvariant;
   private final List<String> sites;
   private final Set<String> intactSites;
   private final RelayLog relays = new RelayLog();
@@ -58,6 +59,7 @@ public final class InvariantMonitor implements WorkerListener {
     this.multiSiteInvariant = new MultiSiteInvariant(ledger, sites);
     this.foldInvariant = new StateFoldInvariant(ledger);
     this.backlogInvariant = new BacklogInvariant(foldInvariant);
+    this.indexInvariant = new IndexInvariant(ledger, foldInvariant);
     this.invariants =
         Lists.newArrayList(
             new SavedStepInvariant(ledger),
@@ -216,6 +218,11 @@ public final class InvariantMonitor implements WorkerListener {
 
   public void checkBacklog(NodeId node, KeyValueReader store) {
     runCheck(backlogInvariant, () -> backlogInvariant.checkRows(node, store));
+  }
+
+  public void checkIndexes(NodeId node, KeyValueReader store, long maxWallClockMillis) {
+    checkBacklog(node, store);
+    runCheck(indexInvariant, () -> indexInvariant.checkRows(node, store, maxWallClockMillis));
   }
 
   public void observeStatus(NodeId node, ReplicaStatus status) {

@@ -236,6 +236,17 @@ public final class Scenario {
     monitor.checkBacklog(node.getNodeId(), node.getMachine().getDisk().getRows());
   }
 
+  /** Like {@link #checkBacklog}, also for attempt slots, timers, visibility rows and run counts. */
+  public void checkIndexes(SimulatedNode node) {
+    long maxWallClockMillis =
+        getNodes().stream()
+            .mapToLong(each -> each.getMachine().getClock().getMaxWallClockMillis())
+            .max()
+            .orElseThrow();
+    monitor.checkIndexes(
+        node.getNodeId(), node.getMachine().getDisk().getRows(), maxWallClockMillis);
+  }
+
   public void runFor(Duration duration) {
     getScheduler().runFor(duration);
   }

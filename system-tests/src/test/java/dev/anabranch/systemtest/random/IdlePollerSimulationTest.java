@@ -28,6 +28,8 @@ final class IdlePollerSimulationTest {
 
     assertThat(failures).isEmpty();
     assertThat(coverage.getCounts().get("tasks.samples-at-a-limit")).isPositive();
+    assertThat(coverage.getCounts().get("tasks.long-backlogs")).isPositive();
+    assertThat(coverage.getCounts().get("tasks.counts-compared")).isPositive();
     assertThat(coverage.getCounts().get("workers.absences")).isPositive();
   }
 }

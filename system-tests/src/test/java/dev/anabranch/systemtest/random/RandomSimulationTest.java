@@ -40,6 +40,8 @@ final class RandomSimulationTest {
           "calls.updates-with-start",
           "clock.stepped",
           "clock.wrong-at-boot",
+          "disk.kill-during-copy",
+          "disk.kill-during-repair",
           "failover.forced",
           "history.children",
           "history.failbacks",
