@@ -88,7 +88,8 @@ final class SiteRestores {
     }
     scenario.getScheduler().getLog().logAction("only " + survivor.getName() + " keeps its disks");
     for (SimulatedSite site : restoredSites) {
-      site.cutPower();
+      // The delayed restart of an earlier fault would start a node without the backup.
+      site.getNodes().forEach(SimulatedNode::decommission);
       site.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
     }
     backupsBySite.values().forEach(backup -> backup.restoreListener().run());
@@ -124,7 +125,7 @@ final class SiteRestores {
 
   private void startNode(SimulatedNode node, Backup backup) {
     try {
-      node.startFromBackup(
+      node.recommissionFromBackup(
           RestoreSource.openBackup(
               backup.files(),
               options.createConfig(node.getNodeId()),

@@ -200,6 +200,12 @@ public final class SimulatedNode {
     start();
   }
 
+  /** Like {@link #recommission}, as {@code server --restore-from} does. */
+  public void recommissionFromBackup(InitialState backup) {
+    isDecommissioned = false;
+    startFromBackup(backup);
+  }
+
   /** Returns the sum of the counters with {@code name}, over all processes so far. */
   public long getCounterTotal(String name) {
     return (long)
