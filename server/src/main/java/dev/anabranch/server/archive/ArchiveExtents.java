@@ -1,5 +1,7 @@
 package dev.anabranch.server.archive;
 
+import com.google.common.collect.Comparators;
+import com.google.protobuf.Empty;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.runtime.Futures;
@@ -8,6 +10,7 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.archive.ArchivePosition;
 import dev.anabranch.protocol.archive.ArchivePositionRequest;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +27,14 @@ public final class ArchiveExtents {
           TrafficClass.DATA,
           ArchivePositionRequest.parser(),
           ArchivePosition.parser());
+
+  /** Fails with {@code UNAVAILABLE} while the leader can append to any other URL or archive. */
+  public static final PeerMethod<ArchivePositionRequest, Empty> CHECK_ADDRESS =
+      new PeerMethod<>(
+          "archive.checkAddress",
+          TrafficClass.DATA,
+          ArchivePositionRequest.parser(),
+          Empty.parser());
 
   private static final Duration LOCAL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REMOTE_TIMEOUT = Duration.ofSeconds(1);
@@ -53,17 +64,35 @@ public final class ArchiveExtents {
         .thenApply(counts -> counts.stream().reduce(0L, Math::max));
   }
 
+  /** Calls {@link #CHECK_ADDRESS} at the active site, with this node's current settings. */
+  CompletableFuture<Empty> checkAddress(String namespaceId, int partitionIndex, Duration timeout) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    if (namespace == null
+        || namespace.getDeleted()
+        || directory.getFormatVersion() < FormatVersions.VERSION_5) {
+      return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+    return router.callLeader(
+        namespace.getActiveSite(),
+        GroupId.forPartition(partitionIndex),
+        CHECK_ADDRESS,
+        createRequest(ArchiveAddress.fromNamespace(namespace)),
+        Comparators.min(timeout, LOCAL_TIMEOUT));
+  }
+
+  private static ArchivePositionRequest createRequest(ArchiveAddress address) {
+    return ArchivePositionRequest.newBuilder()
+        .setNamespaceId(address.namespaceId())
+        .setUrl(address.url())
+        .setArchiveId(address.archiveId())
+        .build();
+  }
+
   private CompletableFuture<Long> fetchCount(
       PartitionArchive archive, String site, Duration timeout) {
-    ArchiveAddress address = archive.getAddress();
-    var request =
-        ArchivePositionRequest.newBuilder()
-            .setNamespaceId(address.namespaceId())
-            .setUrl(address.url())
-            .setArchiveId(address.archiveId());
     GroupId group = GroupId.forPartition(archive.getPartitionIndex());
     return router
-        .callLeader(site, group, GET_POSITION, request.build(), timeout)
+        .callLeader(site, group, GET_POSITION, createRequest(archive.getAddress()), timeout)
         .thenApply(ArchivePosition::getBatchCount);
   }
 }

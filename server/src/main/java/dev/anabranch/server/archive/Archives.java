@@ -102,8 +102,17 @@ public final class Archives {
     ObjectStore store = marker.store();
     // Without the permission to list a key, S3 answers 403 instead of 404 if it is missing.
     store.readRange(marker.getKey() + ".absent", 0, 1);
-    store.listNames(marker.namespaceId());
-    String archiveId = requireNonNullElse(marker.readId(), newId);
+    // A name with a leading dot is a temporary file, such as that of an interrupted marker.
+    boolean hasObjects =
+        store.listNames(marker.namespaceId()).stream().anyMatch(name -> !name.startsWith("."));
+    String storedId = marker.readId();
+    if (storedId == null && hasObjects) {
+      // Every release writes the marker first. A new archive would reuse the copy's batch numbers.
+      throw Errors.createFailedPrecondition(
+          "The archive's object %s is missing, but its directory is not empty. Copy the remaining objects, or set an empty location.",
+          store.formatUrl(marker.getKey()));
+    }
+    String archiveId = requireNonNullElse(storedId, newId);
     marker.createMarker(archiveId);
     if (marker.createMarker(archiveId)) {
       throw Errors.createFailedPrecondition(

@@ -56,7 +56,8 @@ public final class AdminModule {
             new ArchiveMoves(
                 archives,
                 new ArchiveExtents(membership.getRouter(), failover.getDirectory()),
-                topology.getPartitionCount()),
+                topology.getPartitionCount(),
+                runtime.getControlLoop()),
             runtime.getRandom(),
             topology.getLocalNode().site());
     taskQueueCalls = new TaskQueueCalls(operations, matcher, runtime.getClock());

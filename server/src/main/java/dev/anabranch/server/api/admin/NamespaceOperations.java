@@ -146,7 +146,14 @@ final class NamespaceOperations {
                 changeNamespace(
                     namespace.getId(),
                     DirectoryCommand.newBuilder().setUpdateNamespace(command),
-                    context));
+                    context))
+        .thenCompose(
+            updated ->
+                settings.hasArchiveUrl()
+                    ? archiveMoves
+                        .awaitPreviousUploads(updated.getId(), context::getReplyTime)
+                        .thenApply(_ -> updated)
+                    : CompletableFuture.completedFuture(updated));
   }
 
   /** Completes with the ID of the archive that {@code settings} selects, or an empty one. */

@@ -66,6 +66,7 @@ final class NamespaceArchiver {
   private final List<Runnable> batchCleanups = new ArrayList<>();
   private long indexedCount;
   private boolean isIndexing;
+  private boolean isUploading;
   private long nextLogMillis;
   private boolean isClosed;
 
@@ -112,8 +113,20 @@ final class NamespaceArchiver {
     session.getLoop().schedule(Duration.ofMillis(delayMillis), this::runRound);
   }
 
-  boolean servesNamespace(NamespaceRecord namespace) {
-    return Archives.hasArchive(namespace)
+  ArchiveAddress getAddress() {
+    return archive.getAddress();
+  }
+
+  /** Returns whether a batch is being stored, or its rows are being marked. */
+  boolean isUploading() {
+    return isUploading;
+  }
+
+  /** Returns whether the namespace's settings on this node still select this archiver's address. */
+  boolean isCurrent() {
+    NamespaceRecord namespace = store.getContext().getDirectory().findById(namespaceId);
+    return namespace != null
+        && Archives.hasArchive(namespace)
         && ArchiveAddress.fromNamespace(namespace).equals(archive.getAddress());
   }
 
@@ -176,7 +189,7 @@ final class NamespaceArchiver {
   }
 
   private boolean canUpload() {
-    return !isClosed && store.getWriteLease().isWritable(namespaceId);
+    return !isClosed && isCurrent() && store.getWriteLease().isWritable(namespaceId);
   }
 
   private CompletableFuture<Void> archiveTables() {
@@ -237,8 +250,11 @@ final class NamespaceArchiver {
 
   /** Completes with false unless the archive is known to have {@code batch}. */
   private CompletableFuture<Boolean> uploadBatch(BatchBuilder batch) {
-    if (batch.isEmpty() || isClosed) {
-      return completedFuture(!isClosed);
+    if (isClosed || !isCurrent()) {
+      return completedFuture(false);
+    }
+    if (batch.isEmpty()) {
+      return completedFuture(true);
     }
     long number = follower.getBatchCount();
     batch.setWriterVersion(
@@ -247,6 +263,7 @@ final class NamespaceArchiver {
             .mapToLong(Watermark::getFailoverVersion)
             .max()
             .orElse(0));
+    isUploading = true;
     return archive
         .runTask((log, _) -> Optional.ofNullable(log.appendBatch(number, batch)))
         .whenCompleteAsync((_, _) -> {}, session.getLoop())
@@ -263,7 +280,8 @@ final class NamespaceArchiver {
                         updateIndex();
                         return true;
                       });
-            });
+            })
+        .whenComplete((_, _) -> isUploading = false);
   }
 
   /** The index is written beside the uploads, because a large block takes minutes. */

@@ -2,8 +2,11 @@ package dev.anabranch.server.partition.retention;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.Empty;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.archive.ArchivePosition;
 import dev.anabranch.protocol.archive.ArchivePositionRequest;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -13,11 +16,14 @@ import dev.anabranch.server.archive.ArchiveExtents;
 import dev.anabranch.server.archive.Archives;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.context.StateChange;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs a {@link NamespaceArchiver} for each namespace of a partition that has an archive. Confined
@@ -31,6 +37,8 @@ final class PartitionArchiver {
   private final ArchiveExtents extents;
   private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
   private final Map<String, NamespaceArchiver> archiversByNamespaceId = new LinkedHashMap<>();
+  // Closed archivers whose last upload can still reach their store.
+  private final List<NamespaceArchiver> closedArchivers = new ArrayList<>();
   private Consumer<RunRow> markListener = _ -> {};
 
   PartitionArchiver(
@@ -51,7 +59,14 @@ final class PartitionArchiver {
   /** Starts, replaces or stops the archiver of {@code namespace} according to its settings. */
   void updateNamespace(NamespaceRecord namespace) {
     NamespaceArchiver archiver = archiversByNamespaceId.get(namespace.getId());
-    if (archiver != null && !archiver.servesNamespace(namespace)) {
+    closedArchivers.removeIf(closed -> !closed.isUploading());
+    if (archiver != null && !archiver.isCurrent()) {
+      String identity = ArchiveAddress.fromNamespace(namespace).getIdentity();
+      if (archiver.isUploading() && identity.equals(archiver.getAddress().getIdentity())) {
+        // The archive has moved. The position must count this batch, or its number is used twice.
+        return;
+      }
+      closedArchivers.add(archiver);
       archiversByNamespaceId.remove(namespace.getId());
       archiver.close();
       archiver = null;
@@ -62,6 +77,32 @@ final class PartitionArchiver {
       archiversByNamespaceId.put(namespace.getId(), archiver);
       archiver.start();
     }
+  }
+
+  /** Returns the namespaces whose archiver {@link #updateNamespace} has yet to replace. */
+  List<String> listPendingNamespaceIds() {
+    return archiversByNamespaceId.values().stream()
+        .filter(archiver -> !archiver.isCurrent())
+        .map(archiver -> archiver.getAddress().namespaceId())
+        .toList();
+  }
+
+  /** See {@link ArchiveExtents#CHECK_ADDRESS}. */
+  CompletableFuture<Empty> checkAddress(ArchivePositionRequest request) {
+    ArchiveAddress address = parseAddress(request);
+    NamespaceRecord namespace = store.getContext().getDirectory().findById(address.namespaceId());
+    if (namespace == null
+        || !ArchiveAddress.fromNamespace(namespace).equals(address)
+        || Stream.concat(closedArchivers.stream(), archiversByNamespaceId.values().stream())
+            .filter(archiver -> archiver.getAddress().namespaceId().equals(address.namespaceId()))
+            .anyMatch(archiver -> archiver.isUploading() && !archiver.isCurrent())) {
+      return CompletableFuture.failedFuture(
+          new ApiException(
+              Code.UNAVAILABLE,
+              "Partition %d lacks the setting, or awaits the end of an upload."
+                  .formatted(store.getSession().getGroupId().index())));
+    }
+    return completedFuture(Empty.getDefaultInstance());
   }
 
   /** Keeps the rows of open runs that a reset has created. Every namespace has them. */
@@ -99,18 +140,15 @@ final class PartitionArchiver {
     if (archiver == null) {
       return completedFuture(false);
     }
-    return archiver.verifyRun(row).thenApply(isArchived -> isArchived && isCurrent(archiver, row));
+    return archiver.verifyRun(row).thenApply(isArchived -> isArchived && archiver.isCurrent());
   }
 
-  private boolean isCurrent(NamespaceArchiver archiver, RunRow row) {
-    NamespaceRecord namespace =
-        store.getContext().getDirectory().findById(row.workflow().namespaceId());
-    return namespace != null && archiver.servesNamespace(namespace);
+  private static ArchiveAddress parseAddress(ArchivePositionRequest request) {
+    return new ArchiveAddress(request.getNamespaceId(), request.getUrl(), request.getArchiveId());
   }
 
   CompletableFuture<ArchivePosition> readPosition(ArchivePositionRequest request) {
-    var address =
-        new ArchiveAddress(request.getNamespaceId(), request.getUrl(), request.getArchiveId());
+    ArchiveAddress address = parseAddress(request);
     return store.getSession().read(reader -> ArchivePositions.readPosition(reader, address));
   }
 

@@ -84,6 +84,9 @@ public final class PartitionRetention {
     endpoint.register(
         ArchiveExtents.GET_POSITION,
         (leader, request) -> accessor.apply(leader).archiver.readPosition(request));
+    endpoint.register(
+        ArchiveExtents.CHECK_ADDRESS,
+        (leader, request) -> accessor.apply(leader).archiver.checkAddress(request));
   }
 
   /** Call it before the partition stores a transition. */
@@ -130,6 +133,7 @@ public final class PartitionRetention {
       nextFullSweepMillis = nowMillis + FULL_SWEEP_INTERVAL_MILLIS;
       return directory.listNamespaces();
     }
+    dueNamespaceIds.addAll(archiver.listPendingNamespaceIds());
     dueNamespaceIds.addAll(expiry.listPendingNamespaceIds());
     dueNamespaceIds.addAll(purges.listPendingNamespaceIds());
     dueNamespaceIds.addAll(heartbeats.listPendingNamespaceIds());
