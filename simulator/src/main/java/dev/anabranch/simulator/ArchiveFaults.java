@@ -15,6 +15,7 @@ import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.VirtualObjectStore;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -67,8 +68,13 @@ final class ArchiveFaults {
     repair.run();
     scenario.runFor(EXPIRY_TIME);
     String namespaceId = getClient().describeNamespace().getNamespace().getId();
-    for (WorkflowTree tree : List.copyOf(scenario.getLedger().getTrees())) {
-      StoredTransition tip = tree.getWinningTip();
+    // A standby that lacks a run's deletion answers from its own copy, and not from the archive.
+    scenario.awaitReplication();
+    Map<WorkflowTree, StoredTransition> replicatedTips = new LinkedHashMap<>();
+    scenario.getLedger().getTrees().forEach(tree -> replicatedTips.put(tree, tree.getWinningTip()));
+    for (var entry : replicatedTips.entrySet()) {
+      WorkflowTree tree = entry.getKey();
+      StoredTransition tip = entry.getValue();
       for (RunEvent run : tip.getRuns().values()) {
         // The invariant of convergence covers the runs that are stored.
         if (tree.getKey().namespaceId().equals(namespaceId)
