@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Equivalence;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
@@ -23,14 +24,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Sets and clears the marks of one archive in one partition. Confined to the session's loop. */
 final class ArchiveMarks {
   private static final byte[] EMPTY_VALUE = {};
+  private static final int SCAN_PAGE_SIZE = 1000;
 
   private final WorkflowStore store;
   private final LeaderSession session;
@@ -75,12 +80,52 @@ final class ArchiveMarks {
    */
   CompletableFuture<Boolean> applyManifest(long number, Manifest manifest) {
     byte[] mark = new ArchiveMark(archiveHash, number, ArchiveMark.hashBatch(manifest)).toBytes();
+    if (!manifest.removedRunIds().isEmpty()) {
+      // The announcement of a removal has no runs.
+      return markRemovedRuns(manifest, mark);
+    }
     return updateRows(
             reader -> matchRows(reader, manifest), Matches::storedRows, row -> writeRow(row, mark))
         .thenCompose(
             matches ->
                 AsyncLoop.repeatStep(session.getLoop(), () -> clearNextRun(matches.unmatchedRows()))
                     .thenApply(_ -> !matches.storedRows().isEmpty()));
+  }
+
+  /**
+   * Marks the rows of the runs that {@code manifest} announces as removed, which an upload would
+   * bring back. It has only their run IDs, so this scans all closed runs of the namespace.
+   */
+  private CompletableFuture<Boolean> markRemovedRuns(Manifest manifest, byte[] mark) {
+    KeyBuilder prefix = PartitionTable.RETENTION.startKey().addString(namespaceId);
+    byte[] endKey = prefix.buildPrefixEnd();
+    Set<String> runIds = Set.copyOf(manifest.removedRunIds());
+    var startKey = new AtomicReference<>(prefix.build());
+    var hasMarkedRow = new AtomicBoolean();
+    Supplier<CompletableFuture<Boolean>> markPage =
+        () -> {
+          byte[] pageKey = startKey.get();
+          return updateRows(
+                  reader -> RowSweep.readKeys(reader, pageKey, endKey, SCAN_PAGE_SIZE),
+                  keys ->
+                      keys.stream()
+                          .map(key -> RunRow.parseKey(PartitionTable.RETENTION, key))
+                          .filter(row -> runIds.contains(row.runId()))
+                          .toList(),
+                  row -> {
+                    hasMarkedRow.set(true);
+                    writeRow(row, mark);
+                  })
+              .thenApply(
+                  keys -> {
+                    if (keys.size() < SCAN_PAGE_SIZE) {
+                      return false;
+                    }
+                    startKey.set(keys.getLast());
+                    return !isClosed.getAsBoolean();
+                  });
+        };
+    return AsyncLoop.repeatStep(session.getLoop(), markPage).thenApply(_ -> hasMarkedRow.get());
   }
 
   /** Makes the active site archive the run of {@code row} again. */
