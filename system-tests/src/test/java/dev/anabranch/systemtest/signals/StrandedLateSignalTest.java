@@ -3,11 +3,15 @@ package dev.anabranch.systemtest.signals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.simulator.worker.Step;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +51,59 @@ class StrandedLateSignalTest extends PaymentFixture {
         .hasMessageContaining("--override-stop");
 
     assertThat(describeRun(central, "").hasCloseTime()).isTrue();
+    assertThat(listLateSignalIds(central)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deletion", "deletion by run ID", "cancellation", "termination"})
+  void deliveryDoesNotUndoAStopOfTheClosedRunAfterReconciliation(String stopKind) {
+    updateSettings(scenario, SettingsUpdate.newBuilder().setKeepRunsClosed(true).build());
+    String runId = startReplicated(Step.runActivity());
+    east.holdReplication();
+    String requestId = sendSignal(east, "paid");
+    central.getClient().failOverByForce();
+    central.startWorker();
+    central.getClient().awaitResult(WORKFLOW_ID);
+    finishScenario();
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(listLateSignalIds(central)).hasSize(1);
+
+    switch (stopKind) {
+      case "deletion" -> deleteRun(central, "");
+      case "deletion by run ID" -> deleteRun(central, runId);
+      case "cancellation" -> cancelWorkflow(central);
+      default ->
+          assertThat(catchApiException(() -> central.getClient().terminateWorkflow(WORKFLOW_ID)))
+              .returns(Code.NOT_FOUND, ApiException::getCode);
+    }
+
+    assertThat(
+            catchApiException(() -> deliverSignal(central, requestId, /* overridesStop= */ false)))
+        .hasMessageContaining("--override-stop");
+    finishScenario();
+  }
+
+  @Test
+  void strandedSignalWithStartDoesNotUndoTheDeletionOfAClosedRunById() {
+    String runId = startReplicated(Step.runActivity());
+    east.holdReplication();
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createSignalWithStart(
+                    WORKFLOW_ID,
+                    scenario.getScripts().registerScript(List.of(AWAIT_RELEASE)),
+                    "paid"));
+    central.getClient().failOverByForce();
+    central.startWorker();
+    central.getClient().awaitResult(WORKFLOW_ID);
+    deleteRun(central, runId);
+    finishScenario();
+
+    assertThat(catchApiException(() -> describeRun(central, "")).getCode())
+        .isEqualTo(Code.NOT_FOUND);
     assertThat(listLateSignalIds(central)).hasSize(1);
   }
 

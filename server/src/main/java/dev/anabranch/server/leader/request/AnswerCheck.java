@@ -56,22 +56,28 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
    *
    * @param stopResponse null if the request needs no further stop marker
    * @param stopInputId empty unless the request is a stop with an ID
+   * @param mayHaveLateSignal whether a stop needs its marker also after the reconciliation
    */
   <R> Answer<R> checkOutcome(
       Outcome<R> outcome,
       Observation observation,
       @Nullable Supplier<R> stopResponse,
-      String stopInputId) {
+      String stopInputId,
+      boolean mayHaveLateSignal) {
     Decision decision = update.getDecision();
     Code code = outcome.getCode();
     boolean hasSameTip = decision.getParentState().getTipId().equals(observation.tipId());
-    boolean needsStopMarker =
+    boolean selectsRun = policy.target().selectsRun(decision.getRun());
+    boolean lacksStopMarker =
         policy.isStop()
             && stopResponse != null
-            && observation.isReconciling()
             && (code == Code.NOT_FOUND || (code == Code.OK && !isRepeatedStop()))
             && decision.getContext().formatVersion() >= FormatVersions.VERSION_4
-            && policy.target().selectsRun(decision.getRun())
+            && (selectsRun || namesDeletedRun());
+    boolean needsStopMarker =
+        lacksStopMarker
+            && (selectsRun || code == Code.OK)
+            && observation.isReconciling()
             && !isNamedCloseFinal();
     if (observation.failoverVersion() != decision.getFailoverVersion()
         || !(TransitionIds.isNone(observation.tipId())
@@ -97,6 +103,15 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
     } else if (outcome instanceof Outcome.Refusal<R>(ApiException error)
         && observation.isReconciling()) {
       recordRefusal(error, observation);
+    }
+    if (lacksStopMarker
+        && !needsStopMarker
+        && mayHaveLateSignal
+        && !decision.hasOpenRun()
+        && !update.canTailWin()) {
+      // The outcome is already final. The marker only refuses an operator's delivery.
+      decision.setControlOperation(true);
+      StopMarkers.recordStop(decision);
     }
     return new Answer<>(finalOutcome, prepareConfirmation(decision.getState().getTipId()));
   }
@@ -146,6 +161,14 @@ record AnswerCheck(Partition partition, RequestPolicy policy, WorkflowTransactio
           decision, inputId, update.findInput(RefusedSignals.getRefusalId(inputId)));
     }
     decision.claimVersion();
+  }
+
+  /** Returns whether the request names the last run, and that is deleted, as after its deletion. */
+  private boolean namesDeletedRun() {
+    Decision decision = update.getDecision();
+    return !decision.hasRun()
+        && !policy.target().runId().isEmpty()
+        && policy.target().runId().equals(decision.getState().getDeletedRunId());
   }
 
   /** Returns whether the request names a chain that had closed before every stranded tail began. */

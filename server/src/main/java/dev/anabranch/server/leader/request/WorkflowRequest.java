@@ -55,6 +55,9 @@ public final class WorkflowRequest {
   private boolean hasStopMarker;
   private String stopInputId = "";
 
+  /** Whether a stop that finds no open run needs a marker, which refuses a signal's delivery. */
+  private boolean mayHaveLateSignal;
+
   public WorkflowRequest(
       Partition partition, WorkflowKey key, RequestPolicy policy, ConfirmationWaiter waiter) {
     this.partition = partition;
@@ -88,6 +91,7 @@ public final class WorkflowRequest {
                       : CompletableFuture.completedFuture(null))
           .thenCompose(_ -> submitDecision(List.of(), this::admitOperation))
           .thenCompose(waiter::awaitConfirmedStart)
+          .thenCompose(_ -> checkLateSignals())
           .thenCompose(_ -> confirmOutcome(handler, stopResponse));
     }
     return handler
@@ -159,7 +163,19 @@ public final class WorkflowRequest {
         new AnswerCheck(partition, policy, update)
             .prepareConfirmation(decision.getRun().getFirstTransitionId());
     observation = recordObservation(update).withTipId(decision.getState().getTipId());
+    // In both cases the stop nearly always writes its marker anyway, and so needs no read.
+    mayHaveLateSignal = decision.hasOpenRun() || observation.isReconciling();
     return awaitedId;
+  }
+
+  /** No signal becomes late after an admission that has found the reconciliation complete. */
+  private CompletableFuture<Void> checkLateSignals() {
+    if (!policy.isStop() || mayHaveLateSignal) {
+      return completedFuture(null);
+    }
+    return partition
+        .readRows(key, rows -> rows.hasLateSignal(_ -> true))
+        .thenAccept(hasRow -> mayHaveLateSignal = hasRow);
   }
 
   private <R> R decideAndObserveRefusal(
@@ -204,7 +220,7 @@ public final class WorkflowRequest {
     // A start could precede the marker that AnswerCheck writes for a closed run.
     isStop |=
         policy.isStop()
-            && parentObservation.isReconciling()
+            && (parentObservation.isReconciling() || (mayHaveLateSignal && !decision.hasOpenRun()))
             && decision.getContext().formatVersion() >= FormatVersions.VERSION_4
             && policy.target().selectsRun(decision.getRun());
     // The retry of a replacing start can write a receipt, and replaces nothing.
@@ -256,7 +272,8 @@ public final class WorkflowRequest {
                                 outcome,
                                 Objects.requireNonNull(observation),
                                 hasStopMarker ? null : stopResponse,
-                                stopInputId)))
+                                stopInputId,
+                                mayHaveLateSignal)))
         .thenCompose(
             answer ->
                 waiter
