@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -41,7 +42,8 @@ import org.yaml.snakeyaml.nodes.Tag;
 final class YamlCodec {
   private static final int MAX_DEPTH = 16;
   private static final Pattern SEPARATING_SPACES =
-      Pattern.compile("(?m)^\\p{Zs}+|(?<=[:,-])\\h+|\\h+(?=$|#)");
+      Pattern.compile("(?m)^\\p{Zs}+|(?<=[:,\\[{-])\\h+|\\h+(?=$|[#,\\]}])");
+  private static final Pattern PASTED_CHARACTERS = Pattern.compile("[\\p{Cf}“”]|^[‘’]");
   private static final char REPLACEMENT_CHARACTER = 0xfffd;
   private static final ObjectMapper MAPPER = createMapper();
 
@@ -117,9 +119,19 @@ final class YamlCodec {
       case ScalarNode scalar when scalar.getValue().indexOf(REPLACEMENT_CHARACTER) >= 0 ->
           throw new ConfigException(origin + ": the value is not UTF-8; save the file as UTF-8");
       case ScalarNode scalar when !scalar.getTag().equals(Tag.NULL) ->
-          new ConfigTree.Scalar(scalar.getValue(), origin);
+          convertScalar(scalar, origin);
       default -> new ConfigTree.Empty(origin);
     };
+  }
+
+  private static ConfigTree convertScalar(ScalarNode scalar, String origin) {
+    Matcher match = PASTED_CHARACTERS.matcher(scalar.getValue());
+    if (scalar.isPlain() && match.find()) {
+      throw new ConfigException(
+          "%s: the value has the invisible character or typographic quote U+%04X; remove it, or enclose the value in ASCII quotes"
+              .formatted(origin, match.group().codePointAt(0)));
+    }
+    return new ConfigTree.Scalar(scalar.getValue(), origin);
   }
 
   private static ConfigTree convertMapping(

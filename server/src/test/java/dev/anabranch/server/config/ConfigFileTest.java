@@ -176,6 +176,35 @@ final class ConfigFileTest {
   }
 
   @Test
+  void ignoresTabsAndNoBreakSpacesInsideBraces() throws IOException {
+    for (char space : new char[] {'\t', 0xa0}) {
+      String text =
+          MINIMAL_CONFIG
+              .replace("{", "{" + space)
+              .replace(",", space + ",")
+              .replace("}", space + "}");
+
+      assertThat(text).isNotEqualTo(MINIMAL_CONFIG);
+      assertThat(readConfig(text, Map.of())).isEqualTo(readConfig(MINIMAL_CONFIG, Map.of()));
+    }
+  }
+
+  @Test
+  void refusesAnInvisibleCharacterOrATypographicQuoteInAnUnquotedValue() {
+    assertThatThrownBy(() -> readConfig("data-directory: data" + (char) 0x200b, Map.of()))
+        .hasMessageContainingAll(":1: ", "U+200B");
+    assertThatThrownBy(() -> readConfig("data-directory: “data”", Map.of()))
+        .hasMessageContainingAll(":1: ", "U+201C");
+  }
+
+  @Test
+  void keepsATypographicQuoteInAQuotedValue() throws IOException {
+    String text = MINIMAL_CONFIG.replaceFirst("data-directory: .*", "data-directory: \"“data”\"");
+
+    assertThat(YamlCodec.parseYaml(text, "node.yaml").toString()).contains("“data”");
+  }
+
+  @Test
   void readsUtf8WithAByteOrderMark() throws IOException {
     assertThat(readConfig((char) 0xfeff + MINIMAL_CONFIG, Map.of()))
         .isEqualTo(readConfig(MINIMAL_CONFIG, Map.of()));
