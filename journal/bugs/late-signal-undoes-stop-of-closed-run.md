@@ -7,4 +7,4 @@
 - **Fix.** A stop that finds no open run reads whether the workflow has a row of a late signal, and then writes the marker without changing its answer. A request that names the deleted last run selects the workflow.
 - **Rejected.** A marker for every stop of a closed run would make each such refusal a replicated write.
 - **Tests.** In `StrandedLateSignalTest`, `deliveryDoesNotUndoAStopOfTheClosedRunAfterReconciliation` and `strandedSignalWithStartDoesNotUndoTheDeletionOfAClosedRunById` failed before.
-- **Cost.** One read of the store for a stop that finds no open run. **Why the random checks missed it.** Not established for the second case. No seed delivers a late signal without `--override-stop`.
+- **Cost.** One read of the store for a stop that finds no open run. **Why the random checks missed it.** Not established.
