@@ -2,6 +2,26 @@ package dev.anabranch.systemtest.control;
 
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING;
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getExecuteMultiOperationMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPauseActivityMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPauseWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getQueryWorkflowMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getResetActivityMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getResetWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUnpauseActivityMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateActivityOptionsMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
@@ -29,7 +49,6 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UnpauseActivityRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsRequest;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -128,9 +147,7 @@ class MovingTargetTest extends PaymentFixture {
 
     CompletableFuture<Code> close =
         sendAttempt(
-            east,
-            WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
-            requests.createTerminate("parent"));
+            east, getTerminateWorkflowExecutionMethod(), requests.createTerminate("parent"));
     while (scenario.getScheduler().getNowNanos() < deadlineNanos
         && !describeRun(east, "").hasCloseTime()) {
       continueChild();
@@ -147,7 +164,7 @@ class MovingTargetTest extends PaymentFixture {
     CompletableFuture<Code> code =
         sendAttempt(
             east,
-            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            getResetWorkflowExecutionMethod(),
             requests.createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 4));
     List<CompletableFuture<Code>> signalCodes = new ArrayList<>();
 
@@ -158,7 +175,7 @@ class MovingTargetTest extends PaymentFixture {
       signalCodes.add(
           sendAttempt(
               east,
-              WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+              getSignalWorkflowExecutionMethod(),
               requests.createSignal(WORKFLOW_ID, "note")));
       scenario.runFor(Duration.ofMillis(100));
       read.releaseTask();
@@ -180,7 +197,7 @@ class MovingTargetTest extends PaymentFixture {
     CompletableFuture<Code> code =
         sendAttempt(
             east,
-            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            getResetWorkflowExecutionMethod(),
             requests.createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 4));
     List<String> signalIds = new ArrayList<>();
     List<CompletableFuture<Code>> signalCodes = new ArrayList<>();
@@ -192,8 +209,7 @@ class MovingTargetTest extends PaymentFixture {
       for (int index = 0; index < 3; index++) {
         var signal = requests.createSignal(WORKFLOW_ID, "note");
         signalIds.add(signal.getRequestId());
-        signalCodes.add(
-            sendAttempt(east, WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal));
+        signalCodes.add(sendAttempt(east, getSignalWorkflowExecutionMethod(), signal));
         scenario.runFor(Duration.ofMillis(50));
       }
       read.releaseTask();
@@ -214,8 +230,7 @@ class MovingTargetTest extends PaymentFixture {
     scenario.runFor(ROUND_TRIP.plusMillis(15));
 
     CompletableFuture<Code> code =
-        sendAttempt(
-            east, WorkflowServiceGrpc.getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
+        sendAttempt(east, getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
     scenario.runFor(ROUND_TRIP.multipliedBy(2));
 
     assertThat(code).isCompletedWithValue(Code.OK);
@@ -228,13 +243,11 @@ class MovingTargetTest extends PaymentFixture {
     east.getClient()
         .getChannel()
         .sendCall(
-            WorkflowServiceGrpc.getQueryWorkflowMethod(),
-            requests.createQuery(WORKFLOW_ID),
-            Duration.ofSeconds(10));
+            getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID), Duration.ofSeconds(10));
     var nextTask =
         sendCall(
             east,
-            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+            getPollWorkflowTaskQueueMethod(),
             PollWorkflowTaskQueueRequest.newBuilder()
                 .setNamespace(Scenario.NAMESPACE)
                 .setTaskQueue(RequestFactory.TASK_QUEUE)
@@ -243,7 +256,7 @@ class MovingTargetTest extends PaymentFixture {
 
     east.getClient()
         .call(
-            WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+            getRespondWorkflowTaskCompletedMethod(),
             RespondWorkflowTaskCompletedRequest.newBuilder()
                 .setNamespace(Scenario.NAMESPACE)
                 .setTaskToken(firstTask.getTaskToken())
@@ -273,7 +286,7 @@ class MovingTargetTest extends PaymentFixture {
       east.getClient()
           .getChannel()
           .sendCall(
-              WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+              getSignalWithStartWorkflowExecutionMethod(),
               requests.createSignalWithStart(WORKFLOW_ID, createInput(), "note"),
               Duration.ofSeconds(10));
       scenario.runFor(START_INTERVAL);
@@ -286,7 +299,7 @@ class MovingTargetTest extends PaymentFixture {
       case REPLACE ->
           sendAttempt(
               east,
-              WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+              getStartWorkflowExecutionMethod(),
               createStart(WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING));
       case UPDATE_WITH_START -> {
         var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
@@ -294,73 +307,53 @@ class MovingTargetTest extends PaymentFixture {
             .addOperationsBuilder()
             .setStartWorkflow(createStart(WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING));
         request.addOperationsBuilder().setUpdateWorkflow(requests.createUpdate(WORKFLOW_ID, "add"));
-        yield sendAttempt(
-            east, WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request.build());
+        yield sendAttempt(east, getExecuteMultiOperationMethod(), request.build());
       }
       case CANCEL ->
           sendAttempt(
-              east,
-              WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
-              requests.createCancel(WORKFLOW_ID));
+              east, getRequestCancelWorkflowExecutionMethod(), requests.createCancel(WORKFLOW_ID));
       case TERMINATE ->
           sendAttempt(
-              east,
-              WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
-              requests.createTerminate(WORKFLOW_ID));
+              east, getTerminateWorkflowExecutionMethod(), requests.createTerminate(WORKFLOW_ID));
       case DELETE ->
-          sendAttempt(
-              east,
-              WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
-              requests.createDelete(execution));
+          sendAttempt(east, getDeleteWorkflowExecutionMethod(), requests.createDelete(execution));
       case UPDATE ->
           sendAttempt(
-              east,
-              WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
-              requests.createUpdate(WORKFLOW_ID, "add"));
+              east, getUpdateWorkflowExecutionMethod(), requests.createUpdate(WORKFLOW_ID, "add"));
       case SIGNAL ->
           sendAttempt(
-              east,
-              WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
-              requests.createSignal(WORKFLOW_ID, "note"));
+              east, getSignalWorkflowExecutionMethod(), requests.createSignal(WORKFLOW_ID, "note"));
       case PAUSE ->
-          sendAttempt(
-              east,
-              WorkflowServiceGrpc.getPauseWorkflowExecutionMethod(),
-              requests.createPause(WORKFLOW_ID));
+          sendAttempt(east, getPauseWorkflowExecutionMethod(), requests.createPause(WORKFLOW_ID));
       case UNPAUSE ->
           sendAttempt(
-              east,
-              WorkflowServiceGrpc.getUnpauseWorkflowExecutionMethod(),
-              requests.createUnpause(WORKFLOW_ID));
-      case RESET ->
-          sendAttempt(
-              east,
-              WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
-              createResetOfCurrentRun());
-      case QUERY ->
-          sendAttempt(
-              east,
-              WorkflowServiceGrpc.getQueryWorkflowMethod(),
-              requests.createQuery(WORKFLOW_ID));
+              east, getUnpauseWorkflowExecutionMethod(), requests.createUnpause(WORKFLOW_ID));
+      case RESET -> sendAttempt(east, getResetWorkflowExecutionMethod(), createResetOfCurrentRun());
+      case QUERY -> sendAttempt(east, getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID));
       case READ_HISTORY ->
           sendAttempt(
               east,
-              WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+              getGetWorkflowExecutionHistoryMethod(),
               requests.createHistoryRequest(execution));
       case OVERRIDE ->
-          sendAttempt(
-              east,
-              WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
-              createOverride(execution));
+          sendAttempt(east, getUpdateWorkflowExecutionOptionsMethod(), createOverride(execution));
+      case CHANGE_ACTIVITY_OPTIONS, PAUSE_ACTIVITY, UNPAUSE_ACTIVITY, RESET_ACTIVITY ->
+          sendActivityOperation(operation, execution);
+    };
+  }
+
+  private CompletableFuture<Code> sendActivityOperation(
+      Operation operation, WorkflowExecution execution) {
+    return switch (operation) {
       case CHANGE_ACTIVITY_OPTIONS ->
           sendAttempt(
               east,
-              WorkflowServiceGrpc.getUpdateActivityOptionsMethod(),
+              getUpdateActivityOptionsMethod(),
               requests.createActivityOptionsUpdate(WORKFLOW_ID, Step.ACTIVITY_TYPE));
       case PAUSE_ACTIVITY ->
           sendAttempt(
               east,
-              WorkflowServiceGrpc.getPauseActivityMethod(),
+              getPauseActivityMethod(),
               PauseActivityRequest.newBuilder()
                   .setNamespace(Scenario.NAMESPACE)
                   .setExecution(execution)
@@ -369,16 +362,16 @@ class MovingTargetTest extends PaymentFixture {
       case UNPAUSE_ACTIVITY ->
           sendAttempt(
               east,
-              WorkflowServiceGrpc.getUnpauseActivityMethod(),
+              getUnpauseActivityMethod(),
               UnpauseActivityRequest.newBuilder()
                   .setNamespace(Scenario.NAMESPACE)
                   .setExecution(execution)
                   .setType(Step.ACTIVITY_TYPE)
                   .build());
-      case RESET_ACTIVITY ->
+      default ->
           sendAttempt(
               east,
-              WorkflowServiceGrpc.getResetActivityMethod(),
+              getResetActivityMethod(),
               ResetActivityRequest.newBuilder()
                   .setNamespace(Scenario.NAMESPACE)
                   .setExecution(execution)

@@ -10,10 +10,13 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.scenario.Scenario;
+import dev.anabranch.simulator.scenario.ScenarioClient;
 import dev.anabranch.simulator.scenario.ScenarioOptions;
 import dev.anabranch.simulator.scenario.SimulatedNode;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.Step;
+import io.temporal.api.enums.v1.TaskQueueType;
+import io.temporal.api.workflowservice.v1.UpdateTaskQueueConfigRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +98,33 @@ final class AwaitedNodeTest {
     east.killNodes();
     east.startNodes();
     scenario.runFor(WAIT_TIME);
+  }
+
+  /** The probe of the waiting partitions lasts longer than the interval between the changes. */
+  @Test
+  void failsOverWhileTheSettingsKeepChanging() {
+    startScenario(FIVE_NODES);
+    runWorkflows(east, "before");
+    ScenarioClient client = scenario.getSite("west").getClient();
+
+    blockSomePartitions(east);
+    for (int index = 1; index <= 2 * WAIT_TIME.toSeconds(); index++) {
+      var request =
+          UpdateTaskQueueConfigRequest.newBuilder()
+              .setNamespace(Scenario.NAMESPACE)
+              .setTaskQueue("carrier")
+              .setTaskQueueType(TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY);
+      request.getUpdateQueueRateLimitBuilder().getRateLimitBuilder().setRequestsPerSecond(index);
+      client
+          .getChannel()
+          .sendCall(
+              WorkflowServiceGrpc.getUpdateTaskQueueConfigMethod(), request.build(), WAIT_TIME);
+      scenario.runFor(Duration.ofMillis(500));
+    }
+
+    var namespace = client.describeNamespace().getNamespace();
+    assertThat(namespace.getRevision()).isGreaterThan(WAIT_TIME.toSeconds());
+    assertThat(namespace.getActiveSite()).isNotEqualTo("east");
   }
 
   @Test

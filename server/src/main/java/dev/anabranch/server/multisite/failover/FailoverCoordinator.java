@@ -18,11 +18,11 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -177,8 +177,8 @@ final class FailoverCoordinator {
       return;
     }
     probedNamespaceIds.remove(namespace.getId());
-    if (!Objects.equals(namespace, writer.getStaged().findById(namespace.getId()))
-        || !isAutomaticFailoverDue(namespace, new HashMap<>())) {
+    NamespaceRecord current = findIfUnchanged(namespace, eligibleSites.getFirst());
+    if (current == null || !isAutomaticFailoverDue(current, new HashMap<>())) {
       return;
     }
     FailoverRecord.Builder attempt =
@@ -211,10 +211,10 @@ final class FailoverCoordinator {
 
   private void leaveFailedPartitions(NamespaceRecord namespace, List<String> completeSites) {
     loop.schedule(REFUSAL_RETRY_INTERVAL, () -> probedNamespaceIds.remove(namespace.getId()));
-    List<Integer> partitions = listFailedPartitions(namespace);
-    if (completeSites.isEmpty()
-        || partitions.isEmpty()
-        || !Objects.equals(namespace, writer.getStaged().findById(namespace.getId()))) {
+    NamespaceRecord current =
+        completeSites.isEmpty() ? null : findIfUnchanged(namespace, completeSites.getFirst());
+    List<Integer> partitions = current == null ? List.of() : listFailedPartitions(current);
+    if (partitions.isEmpty()) {
       return;
     }
     FailoverRecord.Builder attempt =
@@ -225,6 +225,20 @@ final class FailoverCoordinator {
                 "%d partitions of site %s had no leader"
                     .formatted(partitions.size(), namespace.getActiveSite()));
     writer.stageChange(change -> editor.startAttempt(change, namespace.getId(), attempt));
+  }
+
+  /**
+   * Returns the current record if the probe that selected {@code targetSite} is still valid. The
+   * settings can change more often than a probe ends.
+   */
+  private @Nullable NamespaceRecord findIfUnchanged(NamespaceRecord probed, String targetSite) {
+    NamespaceRecord current = writer.getStaged().findById(probed.getId());
+    return current != null
+            && SiteChangeCoordinator.clearSettings(current)
+                .equals(SiteChangeCoordinator.clearSettings(probed))
+            && listHealthyStandbys(current).contains(targetSite)
+        ? current
+        : null;
   }
 
   private void advanceAttempt(NamespaceRecord namespace) {

@@ -96,7 +96,7 @@ final class SiteChangeCoordinator {
         && namespace.getRevision() <= writer.getCommitted().getRevision();
   }
 
-  private static NamespaceRecord clearSettings(NamespaceRecord namespace) {
+  static NamespaceRecord clearSettings(NamespaceRecord namespace) {
     return namespace.toBuilder().clearRevision().clearSettings().build();
   }
 
