@@ -170,6 +170,22 @@ final class FailoverScenarioTest {
   }
 
   @Test
+  void windowClosesIfAPartitionHasSkippedAFailover() {
+    FailoverFixture fixture =
+        new FailoverFixture(ScenarioOptions.DEFAULT.withNodesPerSite(5).withPartitionCount(5));
+    fixture.west.getNodes().subList(3, 5).forEach(node -> node.getMachine().cutPower());
+    fixture.scenario.getScheduler().awaitResult(fixture.startFailover(fixture.west, true));
+
+    fixture.east.getClient().failOverByForce();
+    fixture.scenario.finish();
+    fixture.scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.east.getClient().describeNamespace().getWindowsList())
+        .extracting(LagWindow::getOpenPartitionCount)
+        .containsExactly(0, 0);
+  }
+
+  @Test
   void siteThatDiesJustAfterActivatingLeavesAWindowForEachRollback() {
     FailoverFixture fixture = new FailoverFixture(SMALL);
     fixture.east.holdReplication();

@@ -1,5 +1,6 @@
 package dev.anabranch.server.api.admin;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.protocol.admin.LagWindow;
@@ -65,8 +66,11 @@ record ReplicationSummary(
     List<LagWindow> windows = new ArrayList<>();
     for (FailoverRecord failover : failovers) {
       List<PartitionWindow> parts =
-          windowsByPartition.stream()
-              .flatMap(byVersion -> findWindow(byVersion, failover).stream())
+          Streams.zip(
+                  partitions.stream(),
+                  windowsByPartition.stream(),
+                  (partition, byVersion) -> findWindow(partition, byVersion, failover))
+              .flatMap(Optional::stream)
               .toList();
       windows.add(createWindow(failover, parts));
     }
@@ -92,10 +96,13 @@ record ReplicationSummary(
 
   /**
    * Repeated declarations share one record, so several activations can belong to it. A partition
-   * skips a version that its site renews first, and then has the next one's window.
+   * skips a version that is superseded before it activates, and then has the next one's window. If
+   * that is another site's, the skip is known only once the version is complete.
    */
   private static Optional<PartitionWindow> findWindow(
-      NavigableMap<Long, PartitionWindow> windowsByVersion, FailoverRecord failover) {
+      PartitionStatus partition,
+      NavigableMap<Long, PartitionWindow> windowsByVersion,
+      FailoverRecord failover) {
     long version = failover.getTargetVersion();
     Predicate<Map.Entry<Long, PartitionWindow>> isAtTargetSite =
         entry ->
@@ -110,7 +117,9 @@ record ReplicationSummary(
         .or(
             () ->
                 Optional.ofNullable(windowsByVersion.ceilingEntry(version))
-                    .filter(isAtTargetSite)
+                    .filter(
+                        isAtTargetSite.or(
+                            _ -> partition.getCompleteVersionsList().contains(version)))
                     .map(Map.Entry::getValue));
   }
 
