@@ -24,4 +24,4 @@ The manual describes such a failure for a run that a rollback can have closed ag
 Two of 120 seeds without faults found [a bug in the rate per key](bugs/key-rate-spent-on-ended-tasks.md).
 
 The invariant does not replace `BacklogInvariant`. With the row of a first activity deleted on purpose, as in [clients-2](bugs/second-activity-deletes-backlog-row.md), ten seeds without faults passed.
-The probable reason is that the task's offer outlives its row for longer than these backlogs last.
+The probable reason is that the task's offer outlives its row for longer than these backlogs last. [A longer backlog](checks-on-release-0.4.0.md#the-idle-poller) now makes it fail on 0.4.0.

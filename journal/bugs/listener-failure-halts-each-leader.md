@@ -18,7 +18,7 @@
 
 - **Remainder.** An exception in a task that belongs to no single operation, such as the writing of heads or a continuation of a scan, still halts the node. `ScanFailureTest` is expected to fail.
   Discarding the session is not enough there: no workflow can be quarantined, so each new session would repeat the task, and the exception can also come from the store.
-- **Tests.** `ListenerFailureTest`. `otherWorkflowsContinue` was expected to fail.
+- **Tests.** `ListenerFailureTest`. `otherWorkflowsContinue` was expected to fail. `EachListenerFailureTest` makes each of the server's own listeners throw.
 - **Why the simulator missed it.** It fails a run at the first halt or logged error, and no trigger is known. It still does.
 - **Cost.** Each node interrupts the partition once per failing workflow, like a change of its leader. One check of an empty map per transition.
 

@@ -1,5 +1,8 @@
 package dev.anabranch.testkit.check.scenario;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.protocol.backup.BackupChunkRequest;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.HoldBackupRequest;
@@ -11,13 +14,16 @@ import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.cluster.DiskEmulator;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.cluster.Polling;
+import dev.anabranch.testkit.cluster.Slowdown;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -25,6 +31,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /**
  * Damages the page files of one node. The workload's histories are too short to be packed, so this
@@ -34,6 +44,12 @@ final class PageFileFaults {
   private static final int WORKFLOW_COUNT = 12;
   private static final int SIGNAL_BYTES = 15_000;
   private static final int BLOCK_BYTES = 4096;
+  private static final Duration FETCH_DELAY = Duration.ofMillis(200);
+  private static final Duration SYNC_DELAY = Duration.ofMillis(400);
+
+  /** The groups are the partition's index and the first page's. */
+  private static final Pattern REPAIR_START =
+      Pattern.compile("index=(\\d+)]: pages (\\d+) to \\d+ are corrupt. Repairing them");
 
   private final LocalCluster cluster;
   private final CheckRun run;
@@ -63,6 +79,7 @@ final class PageFileFaults {
     damagePages(earlierFiles);
     downloadBackup();
     failPageReads();
+    killDuringRepair(earlierFiles);
 
     cluster.kill(node);
     compareHistories();
@@ -77,6 +94,102 @@ final class PageFileFaults {
     cluster.start(node);
     cluster.waitUntilReady(node);
     compareHistories();
+    killDuringCopy();
+  }
+
+  /**
+   * A backup starts the repairs, and a slow network prolongs them. The kill counts if the node has
+   * logged the repair of a page that it has not replaced. A node that leads no partition with pages
+   * repairs none.
+   */
+  private void killDuringRepair(Map<Path, byte[]> earlierFiles) throws IOException {
+    int earlierRepairCount = listRepairs().size();
+    damagePages(earlierFiles);
+    Map<Path, byte[]> damagedFiles = readPageFiles();
+    cluster.slowDown(node, Slowdown.Resource.NETWORK, FETCH_DELAY);
+    CompletableFuture<Void> backup = CompletableFuture.runAsync(this::downloadBackup);
+    Polling.waitUntil(
+        "a repair at " + node,
+        run.getReports().timeout(),
+        () -> backup.isDone() || listRepairs().size() > earlierRepairCount);
+    cluster.kill(node);
+    Map<Path, byte[]> files = readPageFiles();
+    boolean isInterrupted =
+        listRepairs().stream()
+            .skip(earlierRepairCount)
+            .anyMatch(repair -> hasEqualFirstPage(repair, damagedFiles, files));
+    restartWithoutSlowdown();
+    backup.join();
+    run.addCount("kills during a page repair", isInterrupted ? 1 : 0);
+    compareHistories();
+    downloadBackup();
+  }
+
+  private List<MatchResult> listRepairs() throws IOException {
+    Path logFile = cluster.getProcess(node).getLogFile();
+    return REPAIR_START
+        .matcher(Files.readString(logFile, StandardCharsets.ISO_8859_1))
+        .results()
+        .toList();
+  }
+
+  private boolean hasEqualFirstPage(
+      MatchResult repair, Map<Path, byte[]> firstFiles, Map<Path, byte[]> secondFiles) {
+    String fileName =
+        String.valueOf(GroupId.forPartition(Integer.parseInt(repair.group(1))).getNumber());
+    int start = Integer.parseInt(repair.group(2)) * BLOCK_BYTES;
+    int end = start + BLOCK_BYTES;
+    return firstFiles.entrySet().stream()
+        .filter(file -> file.getKey().endsWith(fileName) && file.getValue().length >= end)
+        .anyMatch(
+            file ->
+                Arrays.equals(
+                    file.getValue(),
+                    start,
+                    end,
+                    requireNonNull(secondFiles.get(file.getKey())),
+                    start,
+                    end));
+  }
+
+  /**
+   * A copy ends with a sync of its pages. The kill counts if it follows the first write to a short
+   * file by less than the delay of that sync.
+   */
+  private void killDuringCopy() throws IOException {
+    cluster.kill(node);
+    losePageFiles();
+    long remainingBytes = countPageFileBytes();
+    cluster.slowDown(node, Slowdown.Resource.DISK, SYNC_DELAY);
+    AtomicLong lastUnchangedNanos = new AtomicLong(System.nanoTime());
+    cluster.start(node);
+    Polling.waitUntil(
+        "the first restored page of " + node,
+        run.getReports().timeout(),
+        () -> {
+          long nowNanos = System.nanoTime();
+          if (countPageFileBytes() > remainingBytes) {
+            return true;
+          }
+          lastUnchangedNanos.set(nowNanos);
+          return false;
+        });
+    cluster.kill(node);
+    boolean isInterrupted = System.nanoTime() - lastUnchangedNanos.get() < SYNC_DELAY.toNanos();
+    run.addCount("kills during a page copy", isInterrupted ? 1 : 0);
+    restartWithoutSlowdown();
+    compareHistories();
+    downloadBackup();
+  }
+
+  private long countPageFileBytes() throws IOException {
+    return getFileSizes().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private void restartWithoutSlowdown() throws IOException {
+    cluster.heal();
+    cluster.start(node);
+    cluster.waitUntilReady(node);
   }
 
   /** A follower writes its pages up to 2 s after the leader. */
