@@ -22,8 +22,10 @@
 - **Rejected.** Keeping the later inputs pending until the request's reply. That reply waits for confirmations and for lag windows, which have no bound, and it does not prevent the child's rollback.
 - **Test.** `RolledBackChildResultTest`. `parentGetsTheResultOfTheChildsWinningBranch` failed without the fix. `laterSignalFollowsTheResult` and `laterSignalStopsWaitingForAStalledTail` failed with the second attempt.
   On real processes, with a Python worker, 20 of 20 parents of a forked child had the rolled-back result before the fix, and none after it. The 20 parents of other children had the result before the later signal in both runs.
-  The result and that signal shared a workflow task in both runs, so the Python code saw the signal first. That bug is open, and `laterSignalDoesNotShareTheTaskOfTheResult` is its expected failure.
-- **Cost.** One call between partitions and one transition for each such result. A signal that followed it can wait for the child's tail, and for 5 minutes if that stalls. Nothing new is stored.
+- **Sibling.** In both of those runs, which had no worker during the re-injection, the result and the signal shared a workflow task. The Python SDK applies a task's signals first, so all 20 parents refunded. A running worker did not prevent the shared task.
+  The result's receipt now has its task position, and `ReplayProgress` treats it like a step's outcome. `laterSignalDoesNotShareTheTaskOfTheResult` failed without that. With it and a running worker, 20 of 20 parents invoiced.
+  As for a step, the signal stops waiting if no worker runs for 10 s.
+- **Cost.** One call between partitions and one transition for each such result. A signal that followed it can wait for the child's tail, and for 5 minutes if that stalls. From format version 5, a result's receipt has a task position.
   A node of an earlier release cannot answer, so the parent sends the request at once.
 - **Why the simulator and `check` missed it.** No invariant compares a parent's result with its child's after a loss.
 

@@ -64,7 +64,10 @@ public final class MessageReceiver {
               decision, message, receipt.build(), inputs.hasInput(inputId));
       case CHILD_RESULT_EVENT -> {
         boolean isAwaited =
-            ChildResults.deliverResult(decision, message.getChildResultEvent(), receipt.build());
+            ChildResults.deliverResult(
+                decision,
+                message.getChildResultEvent(),
+                receipt.setTaskPosition(EventBuffer.getTaskPosition(decision)).build());
         boolean isAccepted = isAwaited || inputs.hasInput(inputId);
         yield toReply(isAccepted ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }

@@ -2,9 +2,11 @@ package dev.anabranch.engine.reconciliation;
 
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -72,9 +74,34 @@ public final class ReplayProgress {
         signalPosition = Math.min(signalPosition, receipt.getTaskPosition());
         lastSignalPosition = receipt.getTaskPosition();
         inputTaskEventId = firstEventId;
+      } else if (isReinjectedResult(input, transition)) {
+        outcomePosition = Math.min(outcomePosition, receipt.getTaskPosition());
+        inputTaskEventId = firstEventId;
       }
     }
     return hasSalvaged;
+  }
+
+  /** Returns whether {@code decision} has re-injected a child's result, which is an outcome too. */
+  public static boolean hasReinjectedResult(Decision decision) {
+    if (!decision.hasRecords() || !hasClosedChild(decision)) {
+      return false;
+    }
+    Transition transition = decision.toTransition();
+    return Transitions.getInputs(transition).stream()
+        .anyMatch(input -> isReinjectedResult(input, transition));
+  }
+
+  private static boolean hasClosedChild(Decision decision) {
+    return decision.getRun().getChildrenCount()
+        < decision.getParentState().getRun().getChildrenCount();
+  }
+
+  private static boolean isReinjectedResult(WorkflowInput input, Transition transition) {
+    InputReceipt receipt = input.getReceipt();
+    return EventReferences.isChildOutcome(input.getEvent())
+        && receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED
+        && !receipt.getOriginId().equals(transition.getId());
   }
 
   /** Returns the last outcome that may be salvaged while {@code signal} is pending. */

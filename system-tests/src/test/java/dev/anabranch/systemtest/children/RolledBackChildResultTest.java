@@ -217,9 +217,6 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The result and the signal are re-injected for one workflow task",
-      withExceptions = AssertionError.class)
   void laterSignalDoesNotShareTheTaskOfTheResult() {
     completeChildAndSignalParent();
     forkParent();

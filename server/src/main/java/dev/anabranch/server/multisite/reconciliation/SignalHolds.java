@@ -92,7 +92,9 @@ final class SignalHolds {
   boolean tryHoldSignal(WorkflowEntry entry, WorkflowTransaction update, WorkflowInput signal) {
     WorkflowKey key = entry.getKey();
     Decision decision = update.getDecision();
-    boolean canCreateHold = entry.hasSalvageableSteps() && holds.size() < MAX_WORKFLOW_COUNT;
+    boolean canCreateHold =
+        (entry.hasSalvageableSteps() || ReplayProgress.hasReinjectedResult(decision))
+            && holds.size() < MAX_WORKFLOW_COUNT;
     if (!decision.hasOpenRun() || !(canCreateHold || holds.containsKey(key))) {
       return false;
     }
