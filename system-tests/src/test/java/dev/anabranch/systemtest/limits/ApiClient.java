@@ -3,12 +3,18 @@ package dev.anabranch.systemtest.limits;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Calls one node without an SDK's retries. A failure is a {@code StatusRuntimeException}. */
 interface ApiClient extends AutoCloseable {
+  String API_KEY = "limits";
+
+  /** A node without API keys ignores the credential. */
+  Map<String, String> DEFAULT_HEADERS = Map.of("authorization", "Bearer " + API_KEY);
+
   <Q, R> CompletableFuture<R> sendCall(MethodDescriptor<Q, R> method, Q request);
 
   /** Cancels the calls in progress. */
@@ -20,8 +26,11 @@ interface ApiClient extends AutoCloseable {
   }
 
   default <Q, R> CompletableFuture<Status> getStatus(MethodDescriptor<Q, R> method, Q request) {
-    return sendCall(method, request)
-        .handle((_, failure) -> failure == null ? Status.OK : Status.fromThrowable(failure));
+    return toStatus(sendCall(method, request));
+  }
+
+  static CompletableFuture<Status> toStatus(CompletableFuture<?> call) {
+    return call.handle((_, failure) -> failure == null ? Status.OK : Status.fromThrowable(failure));
   }
 
   /** Starts {@code callCount} calls at once. */

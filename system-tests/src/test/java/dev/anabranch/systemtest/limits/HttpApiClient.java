@@ -19,6 +19,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Base64;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
@@ -30,9 +31,11 @@ final class HttpApiClient implements ApiClient {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final String address;
+  private final Map<String, String> headers;
 
-  HttpApiClient(String address) {
+  HttpApiClient(String address, Map<String, String> headers) {
     this.address = address;
+    this.headers = headers;
   }
 
   /** A {@code GET} has only the fields of its path, and the scalar fields of the request. */
@@ -47,6 +50,7 @@ final class HttpApiClient implements ApiClient {
             .replaceAll(variable -> formatField(message, variable.group(1)));
     String query = "?noPayloadShorthand" + (rule.hasGet() ? formatQuery(message) : "");
     var builder = HttpRequest.newBuilder(URI.create("http://" + address + path + query));
+    headers.forEach(builder::header);
     if (!rule.hasGet()) {
       builder.POST(HttpRequest.BodyPublishers.ofString(formatJson(message)));
     }

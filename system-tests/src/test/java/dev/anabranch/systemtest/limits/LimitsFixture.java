@@ -8,6 +8,7 @@ import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWor
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.simulator.client.RequestFactory;
@@ -20,16 +21,21 @@ import io.grpc.Status;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
+import io.temporal.api.enums.v1.IndexedValueType;
+import io.temporal.api.operatorservice.v1.AddSearchAttributesRequest;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.RegisterNamespaceRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -49,11 +55,12 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class LimitsFixture {
   static final String NAMESPACE = LocalCluster.NAMESPACE;
   static final int MIB = 1 << 20;
+  static final int PARTITION_COUNT = 4;
   static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
   static final RequestFactory REQUESTS = new RequestFactory(NAMESPACE);
+  static final RequestFactory OTHER_REQUESTS = new RequestFactory("other");
 
   private static final Pattern OVERLOAD_MESSAGE = Pattern.compile("refused while|\\d ms");
-  private static final RequestFactory OTHER_REQUESTS = new RequestFactory("other");
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
@@ -74,19 +81,24 @@ abstract class LimitsFixture {
     ClusterOptions options =
         ClusterOptions.newBuilder()
             .setSize(3, 1)
+            .setPartitionCount(PARTITION_COUNT)
             .addJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
             .build();
     cluster = LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS);
     nodes = listRunningNodes();
+    registerNamespace("other");
+  }
+
+  static String registerNamespace(String name) {
     try (ApiClient client = connectByGrpc()) {
-      var request = RegisterNamespaceRequest.newBuilder().setNamespace("other");
+      var request = RegisterNamespaceRequest.newBuilder().setNamespace(name);
       client.callMethod(getRegisterNamespaceMethod(), request.build());
-      var start = OTHER_REQUESTS.createStart("first", Payloads.getDefaultInstance());
-      Polling.waitUntil(
+      var start = new RequestFactory(name).createStart("first", Payloads.getDefaultInstance());
+      waitUntil(
           "the first start",
-          WAIT_TIMEOUT,
           () -> client.getStatus(getStartWorkflowExecutionMethod(), start).join().isOk());
     }
+    return name;
   }
 
   @AfterAll
@@ -104,7 +116,7 @@ abstract class LimitsFixture {
   void assertHealthyDeployment() throws IOException {
     assertThat(listRunningNodes()).isEqualTo(nodes);
     for (ClusterStatus.Node node : nodes) {
-      try (HttpApiClient client = new HttpApiClient(node.httpAddress())) {
+      try (HttpApiClient client = new HttpApiClient(node.httpAddress(), Map.of())) {
         assertThat(client.getStatusCode("/health")).isEqualTo(200);
       }
     }
@@ -138,11 +150,42 @@ abstract class LimitsFixture {
   }
 
   static GrpcApiClient connectByGrpc() {
-    return new GrpcApiClient(nodes.getFirst().address());
+    return new GrpcApiClient(nodes.getFirst().address(), ApiClient.DEFAULT_HEADERS);
   }
 
   static HttpApiClient connectByHttp() {
-    return new HttpApiClient(getHttpAddress());
+    return new HttpApiClient(getHttpAddress(), ApiClient.DEFAULT_HEADERS);
+  }
+
+  static ApiClient connectWithHeaders(Transport transport, Map<String, String> headers) {
+    return transport == Transport.GRPC
+        ? new GrpcApiClient(nodes.getFirst().address(), headers)
+        : new HttpApiClient(getHttpAddress(), headers);
+  }
+
+  static Socket openHttpSocket() throws IOException {
+    HostAndPort address = HostAndPort.fromString(getHttpAddress());
+    return new Socket(address.getHost(), address.getPort());
+  }
+
+  static LocalCluster getCluster() {
+    return cluster;
+  }
+
+  /** Returns the configuration file of the node that the clients call. */
+  static Path getConfigFile() {
+    return directory.resolve(nodes.getFirst().name()).resolve("node.yaml");
+  }
+
+  /** Registers the keywords {@code Key0} to {@code Key100}. */
+  static void registerSearchAttributes() {
+    var request = AddSearchAttributesRequest.newBuilder().setNamespace(NAMESPACE);
+    for (int index = 0; index <= 100; index++) {
+      request.putSearchAttributes("Key" + index, IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD);
+    }
+    try (ApiClient client = connectByGrpc()) {
+      client.callMethod(OperatorServiceGrpc.getAddSearchAttributesMethod(), request.build());
+    }
   }
 
   static String getHttpAddress() {
@@ -195,6 +238,18 @@ abstract class LimitsFixture {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the payload of a search attribute whose value has {@code length} characters. */
+  static Payload createKeyword(int length) {
+    return Payload.newBuilder()
+        .putMetadata("encoding", ByteString.copyFromUtf8("json/plain"))
+        .setData(ByteString.copyFromUtf8('"' + createName(length) + '"'))
+        .build();
+  }
+
+  static String createName(int length) {
+    return (createId() + "a".repeat(length)).substring(0, length);
   }
 
   static void assertOk(Status status) {

@@ -15,7 +15,6 @@ import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWor
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateTaskQueueConfigMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.simulator.client.RequestFactory;
@@ -23,7 +22,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
-import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.IndexedValueType;
 import io.temporal.api.enums.v1.TaskQueueType;
@@ -51,14 +49,8 @@ final class RequestLimitsIT extends LimitsFixture {
   private static final Payloads NO_INPUT = Payloads.getDefaultInstance();
 
   @BeforeAll
-  static void registerSearchAttributes() {
-    var request = AddSearchAttributesRequest.newBuilder().setNamespace(NAMESPACE);
-    for (int index = 0; index <= 100; index++) {
-      request.putSearchAttributes("Key" + index, IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD);
-    }
-    try (ApiClient client = connectByGrpc()) {
-      client.callMethod(OperatorServiceGrpc.getAddSearchAttributesMethod(), request.build());
-    }
+  static void registerKeys() {
+    registerSearchAttributes();
   }
 
   @ParameterizedTest
@@ -168,6 +160,36 @@ final class RequestLimitsIT extends LimitsFixture {
 
   @ParameterizedTest
   @EnumSource
+  void limitsSearchAttributesOfASchedule(Transport transport) {
+    checkLimit(
+        transport,
+        100,
+        getCreateScheduleMethod(),
+        count -> {
+          var request = createSchedule(createId());
+          var attributes = request.getSearchAttributesBuilder();
+          IntStream.range(0, count)
+              .forEach(index -> attributes.putIndexedFields("Key" + index, createKeyword(10)));
+          return request.build();
+        });
+  }
+
+  @Test
+  void limitsNameOfASearchAttribute() {
+    checkLimit(
+        Transport.GRPC,
+        255,
+        OperatorServiceGrpc.getAddSearchAttributesMethod(),
+        length ->
+            AddSearchAttributesRequest.newBuilder()
+                .setNamespace(NAMESPACE)
+                .putSearchAttributes(
+                    "a".repeat(length), IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD)
+                .build());
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void limitsPriority(Transport transport) {
     checkStartLimit(
         transport,
@@ -181,6 +203,23 @@ final class RequestLimitsIT extends LimitsFixture {
     checkLimit(
         transport, 1_000, getUpdateTaskQueueConfigMethod(), count -> createWeights(count, 8));
     checkLimit(transport, 64, getUpdateTaskQueueConfigMethod(), length -> createWeights(1, length));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void limitsQueueSettingsOfANamespace(Transport transport) {
+    String namespace = registerNamespace(createId());
+    // A key of 58 bytes with its weight takes 67 bytes.
+    IntFunction<Status> sendWeights =
+        count ->
+            callUntilAdmitted(
+                getClient(transport),
+                getUpdateTaskQueueConfigMethod(),
+                createWeights(count, 58).toBuilder().setNamespace(namespace).build());
+    IntStream.range(0, 3).forEach(_ -> assertOk(sendWeights.apply(1_000)));
+
+    assertRefusal(sendWeights.apply(913), INVALID_ARGUMENT, 256 << 10);
+    assertOk(sendWeights.apply(900));
   }
 
   @ParameterizedTest
@@ -384,10 +423,6 @@ final class RequestLimitsIT extends LimitsFixture {
     assertRefusal(refusal, INVALID_ARGUMENT, limit);
   }
 
-  private static String createName(int length) {
-    return (createId() + "a".repeat(length)).substring(0, length);
-  }
-
   private static CreateScheduleRequest.Builder createSchedule(String scheduleId) {
     return REQUESTS.createSchedule(scheduleId, NO_INPUT, Duration.ofDays(1), 1).toBuilder();
   }
@@ -407,11 +442,6 @@ final class RequestLimitsIT extends LimitsFixture {
 
   private static void putAttribute(
       StartWorkflowExecutionRequest.Builder start, String name, int length) {
-    Payload value =
-        Payload.newBuilder()
-            .putMetadata("encoding", ByteString.copyFromUtf8("json/plain"))
-            .setData(ByteString.copyFromUtf8('"' + createName(length) + '"'))
-            .build();
-    start.getSearchAttributesBuilder().putIndexedFields(name, value);
+    start.getSearchAttributesBuilder().putIndexedFields(name, createKeyword(length));
   }
 }

@@ -3,13 +3,14 @@ package dev.anabranch.systemtest.limits;
 import static dev.anabranch.simulator.client.RequestFactory.createExecution;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.RESOURCE_EXHAUSTED;
-import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod;
-import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod;
-import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPollActivityTaskQueueMethod;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getQueryWorkflowMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRecordActivityTaskHeartbeatMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getResetWorkflowExecutionMethod;
-import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod;
-import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateActivityOptionsMethod;
@@ -20,34 +21,29 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import io.grpc.Status;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.taskqueue.v1.TaskQueue;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import java.util.ArrayList;
+import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
+import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The limits of docs/limits.md on one run. Workers have no HTTP API. */
-final class RunLimitsIT extends LimitsFixture {
-  private static final Payloads NO_INPUT = Payloads.getDefaultInstance();
-
-  private String workflowId;
-
-  @BeforeEach
-  void startRun() {
-    workflowId = startWorkflow();
+/** The limits of docs/limits.md on one run. */
+final class RunLimitsIT extends RunFixture {
+  @BeforeAll
+  static void registerKeys() {
+    registerSearchAttributes();
   }
 
   @ParameterizedTest
@@ -228,123 +224,212 @@ final class RunLimitsIT extends LimitsFixture {
     assertOk(sendOptions.apply(600));
   }
 
-  private Status sendSignal(ApiClient client, Payloads input) {
-    var signal = REQUESTS.createSignal(workflowId, "a").toBuilder().setInput(input).build();
-    return callUntilAdmitted(client, getSignalWorkflowExecutionMethod(), signal);
+  @Test
+  void limitsFieldsOfACommand() {
+    checkCommandLimit(
+        2 * MIB, size -> createActivity(activity -> activity.setInput(createPayloads(size))));
+    checkCommandLimit(
+        1_000, length -> createActivity(activity -> activity.setActivityId(createName(length))));
+    checkCommandLimit(
+        1_000,
+        length ->
+            createActivity(
+                activity -> activity.getActivityTypeBuilder().setName(createName(length))));
+    checkCommandLimit(
+        1_000,
+        length ->
+            createActivity(activity -> activity.getTaskQueueBuilder().setName(createName(length))));
+    checkCommandLimit(
+        256,
+        size ->
+            createActivity(
+                activity -> activity.getPriorityBuilder().setFairnessKey(createName(size - 3))));
+    checkCommandLimit(100, count -> createUpsert(count, index -> "Key" + index, 10));
   }
 
-  private PollWorkflowTaskQueueRequest createPoll() {
-    return PollWorkflowTaskQueueRequest.newBuilder()
-        .setNamespace(NAMESPACE)
-        .setTaskQueue(getTaskQueue())
-        .build();
+  @Test
+  void limitsDivisionInACommand() {
+    checkCommandLimit(255, length -> createUpsert(1, _ -> "TemporalNamespaceDivision", length));
   }
 
-  private TaskQueue getTaskQueue() {
-    return TaskQueue.newBuilder().setName(workflowId).build();
+  @Test
+  void limitsUpsertsTimesKeys() {
+    IntFunction<Command> createMemoUpsert =
+        index -> {
+          var command =
+              Command.newBuilder()
+                  .setCommandType(CommandType.COMMAND_TYPE_MODIFY_WORKFLOW_PROPERTIES);
+          var memo =
+              command
+                  .getModifyWorkflowPropertiesCommandAttributesBuilder()
+                  .getUpsertedMemoBuilder();
+          IntStream.range(0, index == 0 ? 1_000 : 1)
+              .forEach(key -> memo.putFields("Key" + key, createKeyword(10)));
+          return command.build();
+        };
+
+    assertRefusal(completeTask(1_001, createMemoUpsert), INVALID_ARGUMENT, 1_000_000);
+    assertOk(completeTask(1_000, createMemoUpsert));
   }
 
-  private ByteString pollTask() {
-    return grpc.callMethod(getPollWorkflowTaskQueueMethod(), createPoll()).getTaskToken();
-  }
-
-  private Status completeTask(int commandCount, IntFunction<Command> commandFactory) {
-    return completeTask(pollTask(), commandCount, commandFactory);
-  }
-
-  private Status completeTask(
-      ByteString token, int commandCount, IntFunction<Command> commandFactory) {
-    var request =
-        RespondWorkflowTaskCompletedRequest.newBuilder()
+  @Test
+  void limitsHeartbeatDetails() {
+    assertOk(scheduleActivities(1, NO_INPUT));
+    var heartbeat =
+        RecordActivityTaskHeartbeatRequest.newBuilder()
             .setNamespace(NAMESPACE)
-            .setTaskToken(token)
-            .addAllCommands(IntStream.range(0, commandCount).mapToObj(commandFactory).toList());
-    return grpc.getStatus(getRespondWorkflowTaskCompletedMethod(), request.build()).join();
+            .setTaskToken(pollActivity());
+
+    grpc.callMethod(
+        getRecordActivityTaskHeartbeatMethod(),
+        heartbeat.setDetails(createPayloads(2 * MIB)).build());
+    assertThat(readHistory(grpc)).noneMatch(HistoryEvent::hasActivityTaskFailedEventAttributes);
+    grpc.callMethod(
+        getRecordActivityTaskHeartbeatMethod(),
+        heartbeat.setDetails(createPayloads(2 * MIB + 1)).build());
+
+    assertThat(readHistory(grpc))
+        .filteredOn(HistoryEvent::hasActivityTaskFailedEventAttributes)
+        .singleElement()
+        .satisfies(
+            event ->
+                assertThat(event.getActivityTaskFailedEventAttributes().getFailure().getMessage())
+                    .contains("limit " + 2 * MIB));
   }
 
-  private Status scheduleActivities(int count, Payloads input) {
-    CommandType type = CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK;
-    return completeTask(count, index -> createCommand(type, index, input));
+  @ParameterizedTest
+  @EnumSource
+  void limitsQueryResult(Transport transport) {
+    assertOk(completeTask(0, _ -> createMarker()));
+    var query = REQUESTS.createQuery(workflowId).toBuilder();
+    if (transport == Transport.GRPC) {
+      query.getQueryBuilder().setQueryArgs(createPayloads(2 * MIB));
+    }
+
+    var answer = getClient(transport).sendCall(getQueryWorkflowMethod(), query.build());
+    answerQuery(createPayloads(2 * MIB));
+    assertThat(answer.join().getQueryResult().getSerializedSize()).isEqualTo(2 * MIB);
+
+    var refusal = getClient(transport).getStatus(getQueryWorkflowMethod(), query.build());
+    answerQuery(createPayloads(2 * MIB + 1));
+    assertRefusal(refusal.join(), INVALID_ARGUMENT, 2 * MIB);
   }
 
-  private void completeActivity(Payloads result) {
-    var poll =
-        PollActivityTaskQueueRequest.newBuilder()
+  @ParameterizedTest
+  @EnumSource
+  void limitsBytesOfQueriedRuns(Transport transport) throws IOException {
+    for (int index = 0; index < 8; index++) {
+      assertOk(sendSignal(grpc, NO_INPUT));
+      assertOk(
+          completeTask(
+              1, _ -> createActivity(activity -> activity.setInput(createPayloads(2 * MIB)))));
+    }
+
+    // Each query holds a little over 16 MiB, so the sixth reaches the limit.
+    var queries =
+        getClient(transport)
+            .startCalls(7, getQueryWorkflowMethod(), _ -> REQUESTS.createQuery(workflowId));
+    var first = CompletableFuture.anyOf(queries.toArray(CompletableFuture[]::new)).join();
+
+    assertRefusal((Status) first, RESOURCE_EXHAUSTED, "runs with unanswered queries");
+    assertHealthyDeployment();
+    IntStream.range(0, 6).forEach(_ -> answerQuery(NO_INPUT));
+    assertThat(queries).map(CompletableFuture::join).filteredOn(Status::isOk).hasSize(6);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void limitsBufferedBytes(Transport transport) {
+    Payloads input = createPayloads(MIB / 2 - 1_024);
+    ByteString token = pollTask();
+    IntStream.range(0, 4).forEach(_ -> assertOk(sendSignal(getClient(transport), input)));
+    assertThat(readHistory(grpc)).hasSize(3);
+
+    assertOk(sendSignal(getClient(transport), createPayloads(16 << 10)));
+
+    assertThat(completeTask(token, 0, _ -> createMarker()).getCode())
+        .isEqualTo(Status.Code.NOT_FOUND);
+    ByteString nextToken = pollTask();
+    IntStream.range(0, 4).forEach(_ -> assertOk(sendSignal(getClient(transport), input)));
+    assertRefusal(
+        sendSignal(getClient(transport), createPayloads(16 << 10)), RESOURCE_EXHAUSTED, "buffer");
+    assertOk(completeTask(nextToken, 0, _ -> createMarker()));
+  }
+
+  @Test
+  void limitsEventsBeyondTheHistoryLimitWithoutAWorkflowTask() {
+    // The first timer that fires also schedules a workflow task.
+    int timerCount = 4_096 - 1;
+    assertOk(
+        completeTask(
+            51_200 - 4, index -> index < timerCount ? createTimer(index) : createMarker()));
+    waitUntil("the timers", () -> describeRun().getHistoryLength() >= 51_200 + 4_096);
+    assertThat(describeRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_RUNNING);
+
+    assertOk(
+        callUntilAdmitted(
+            http, getRequestCancelWorkflowExecutionMethod(), REQUESTS.createCancel(workflowId)));
+
+    assertThat(describeRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+  }
+
+  @Test
+  void limitsBytesBeyondTheHistoryLimitWithoutAWorkflowTask() {
+    assertOk(scheduleActivities(28, NO_INPUT));
+    IntStream.range(0, 27).forEach(_ -> completeActivity(createPayloads(2 * MIB - 1_024)));
+    assertThat(describeRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_RUNNING);
+
+    completeActivity(createPayloads(32 << 10));
+
+    assertThat(describeRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+  }
+
+  private void checkCommandLimit(int limit, IntFunction<Command> commandFactory) {
+    assertRefusal(completeTask(1, _ -> commandFactory.apply(limit + 1)), INVALID_ARGUMENT, limit);
+    assertOk(completeTask(1, _ -> commandFactory.apply(limit)));
+    assertOk(sendSignal(grpc, NO_INPUT));
+  }
+
+  private void answerQuery(Payloads result) {
+    var answer =
+        RespondQueryTaskCompletedRequest.newBuilder()
             .setNamespace(NAMESPACE)
-            .setTaskQueue(getTaskQueue());
-    var report =
-        RespondActivityTaskCompletedRequest.newBuilder()
-            .setNamespace(NAMESPACE)
-            .setTaskToken(
-                grpc.callMethod(getPollActivityTaskQueueMethod(), poll.build()).getTaskToken())
-            .setResult(result);
-    grpc.callMethod(getRespondActivityTaskCompletedMethod(), report.build());
+            .setTaskToken(pollTask())
+            .setCompletedType(QueryResultType.QUERY_RESULT_TYPE_ANSWERED)
+            .setQueryResult(result);
+    grpc.callMethod(getRespondQueryTaskCompletedMethod(), answer.build());
   }
 
-  private void assertTerminatedByNextTask(int limit) {
-    assertRefusal(completeTask(0, _ -> createMarker()), INVALID_ARGUMENT, limit);
-    assertThat(readHistory(grpc).getLast().hasWorkflowExecutionTerminatedEventAttributes())
-        .isTrue();
-  }
-
-  private String getRunId() {
-    var describe = REQUESTS.createDescribe(createExecution(workflowId, ""));
-    var info =
-        grpc.callMethod(getDescribeWorkflowExecutionMethod(), describe).getWorkflowExecutionInfo();
-    return info.getExecution().getRunId();
-  }
-
-  /** Also checks the limits of each page. */
-  private List<HistoryEvent> readHistory(ApiClient client) {
-    var request = REQUESTS.createHistoryRequest(createExecution(workflowId, "")).toBuilder();
-    request.setMaximumPageSize(Integer.MAX_VALUE);
-    List<HistoryEvent> events = new ArrayList<>();
-    do {
-      GetWorkflowExecutionHistoryResponse page =
-          client.callMethod(getGetWorkflowExecutionHistoryMethod(), request.build());
-      assertThat(page.getHistory().getEventsCount()).isLessThanOrEqualTo(1_024);
-      assertThat(page.getSerializedSize()).isLessThan(4 * MIB);
-      events.addAll(page.getHistory().getEventsList());
-      request.setNextPageToken(page.getNextPageToken());
-    } while (!request.getNextPageToken().isEmpty());
-    return events;
-  }
-
-  private static Command createMarker() {
-    var command = Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER);
-    command.getRecordMarkerCommandAttributesBuilder().setMarkerName("marker");
+  private Command createActivity(Consumer<ScheduleActivityTaskCommandAttributes.Builder> setter) {
+    var command =
+        createCommand(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK, 0, NO_INPUT).toBuilder();
+    setter.accept(
+        command.getScheduleActivityTaskCommandAttributesBuilder().setActivityId(createId()));
     return command.build();
   }
 
-  private Command createCommand(CommandType type, int index, Payloads input) {
-    var command = Command.newBuilder().setCommandType(type);
-    String targetId = workflowId + "-" + index;
-    switch (type) {
-      case COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK ->
-          command
-              .getScheduleActivityTaskCommandAttributesBuilder()
-              .setActivityId(targetId)
-              .setTaskQueue(getTaskQueue())
-              .setStartToCloseTimeout(Durations.fromHours(1))
-              .setInput(input)
-              .getActivityTypeBuilder()
-              .setName("step");
-      case COMMAND_TYPE_START_CHILD_WORKFLOW_EXECUTION ->
-          command
-              .getStartChildWorkflowExecutionCommandAttributesBuilder()
-              .setWorkflowId(targetId)
-              .getWorkflowTypeBuilder()
-              .setName("child");
-      case COMMAND_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION ->
-          command
-              .getSignalExternalWorkflowExecutionCommandAttributesBuilder()
-              .setExecution(createExecution(targetId, ""))
-              .setSignalName("a");
-      default ->
-          command
-              .getRequestCancelExternalWorkflowExecutionCommandAttributesBuilder()
-              .setWorkflowId(targetId);
-    }
+  private static Command createTimer(int index) {
+    var command = Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_START_TIMER);
+    command
+        .getStartTimerCommandAttributesBuilder()
+        .setTimerId("timer-" + index)
+        .setStartToFireTimeout(Durations.fromMillis(1));
+    return command.build();
+  }
+
+  private static Command createUpsert(
+      int keyCount, IntFunction<String> keyFactory, int valueLength) {
+    var command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES);
+    var attributes =
+        command
+            .getUpsertWorkflowSearchAttributesCommandAttributesBuilder()
+            .getSearchAttributesBuilder();
+    IntStream.range(0, keyCount)
+        .forEach(
+            index ->
+                attributes.putIndexedFields(keyFactory.apply(index), createKeyword(valueLength)));
     return command.build();
   }
 }
