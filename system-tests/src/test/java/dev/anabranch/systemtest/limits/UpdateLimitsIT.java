@@ -72,9 +72,7 @@ final class UpdateLimitsIT extends RunFixture {
     assertRefusal(resetRun(Transport.HTTP, runIds.get(2)), RESOURCE_EXHAUSTED, 60 * MIB);
     assertOk(resetRun(Transport.GRPC, runIds.get(3)));
 
-    assertThat(readHistory(grpc))
-        .filteredOn(HistoryEvent::hasWorkflowExecutionUpdateAdmittedEventAttributes)
-        .hasSize(30);
+    assertThat(describeRun().getHistorySizeBytes()).isBetween(59L * MIB, 60L * MIB);
     assertTerminatedByNextTask(50 * MIB);
   }
 
