@@ -9,6 +9,7 @@ import dev.anabranch.cluster.pages.PageWriter;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.consensus.PageChunk;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One repair of up to {@link PageFetch#MAX_PAGE_COUNT} corrupt pages. It asks its sources in turn:
  * the checksum rows for pages of zeros, each peer, and the replica's own log. A peer that does not
- * answer is asked again, so no loss is reported while it may have the pages. Confined to the
- * replica's loop.
+ * answer, or is still copying, is asked again, so no loss is reported while it may have the pages.
+ * Confined to the replica's loop.
  */
 final class PageRangeRepair {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
@@ -119,9 +120,11 @@ final class PageRangeRepair {
         .requestPages(peer, FETCH_TIMEOUT)
         .thenCompose(
             chunk ->
-                replica
-                    .awaitApply(chunk.getLastWriteIndex())
-                    .thenRun(() -> receivePages(chunk.getWrites())))
+                chunk.equals(PageChunk.getDefaultInstance())
+                    ? handleCopyingPeer(peer)
+                    : replica
+                        .awaitApply(chunk.getLastWriteIndex())
+                        .thenRun(() -> receivePages(chunk.getWrites())))
         .exceptionallyCompose(
             _ -> {
               failureCount++;
@@ -132,6 +135,18 @@ final class PageRangeRepair {
               return Futures.awaitDelay(replica.getLoop(), ReplicatedLog.TICK_INTERVAL)
                   .thenRun(() -> {});
             });
+  }
+
+  /**
+   * The peer can have the pages once its copy is complete. A query waits for that. A scrub does
+   * not, because that copy can be waiting for it.
+   */
+  private CompletableFuture<Void> handleCopyingPeer(NodeId peer) {
+    if (silentPeers == null) {
+      throw new ApiException(Code.UNAVAILABLE, peer + " is still copying the group's state");
+    }
+    silentPeers.addPeer(peer);
+    return CompletableFuture.completedFuture(null);
   }
 
   private void receivePages(ByteString writes) {

@@ -54,6 +54,9 @@ final class ReplicaRows {
   private final List<PageWriter> pageListeners = new ArrayList<>();
   private AppliedState applied;
 
+  /** A copied page must not reach the file before the log has recorded the start of the copy. */
+  private long resetLogPosition;
+
   ReplicaRows(
       KeyValueStore store, GroupPages pages, ReplicaLog log, GroupId group, AppliedState applied) {
     this.pages = pages;
@@ -139,7 +142,7 @@ final class ReplicaRows {
   }
 
   void queueCopiedPage(PageWrite write) {
-    pages.queueWrite(write, applied.getLastPageWrite().getIndex(), 0);
+    pages.queueWrite(write, applied.getLastPageWrite().getIndex(), resetLogPosition);
   }
 
   /** Returns one write for each page of the range that must have only zeros. It blocks. */
@@ -164,8 +167,10 @@ final class ReplicaRows {
   }
 
   /**
-   * Deletes all rows and pages, and continues from {@code next}. Follows {@link
-   * ReplicaLog#discardEntries}.
+   * Deletes all rows, and continues from {@code next}. Follows {@link ReplicaLog#discardEntries}.
+   *
+   * <p>If {@code next} has pages, the file stays for the {@link PageTransfer} to overwrite: it can
+   * have the last intact copy of a page that the leader omits. The checksum rows decide that.
    */
   void resetRows(AppliedState next) {
     store.write(
@@ -174,7 +179,12 @@ final class ReplicaRows {
           saveApplied(next, batch);
         });
     pageListeners.clear();
-    pages.queueDeletion(log.getLastPosition());
+    resetLogPosition = log.getLastPosition();
+    if (next.hasLastPageWrite()) {
+      pages.failReaders();
+    } else {
+      pages.queueDeletion(resetLogPosition);
+    }
   }
 
   /** Runs {@code query} on a snapshot. It blocks, and any thread can call it. */
@@ -211,7 +221,7 @@ final class ReplicaRows {
 
   /**
    * Reads the intact pages for a {@link PageFetch}. It blocks, and any thread can call it. A
-   * replica that is still copying has none for a repair, on which its own copy can be waiting.
+   * replica that is still copying answers a repair with the default instance.
    */
   PageChunk readPageChunk(PageRequest request) {
     return readPinned(

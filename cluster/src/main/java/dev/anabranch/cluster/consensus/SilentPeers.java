@@ -26,8 +26,12 @@ final class SilentPeers {
 
   void recordFailure(NodeId peer) {
     if (runtime.getClock().getMonotonicNanos() - startNanos >= TIMEOUT.toNanos()) {
-      peers.add(peer);
+      addPeer(peer);
     }
+  }
+
+  void addPeer(NodeId peer) {
+    peers.add(peer);
   }
 
   boolean hasPeer(NodeId peer) {

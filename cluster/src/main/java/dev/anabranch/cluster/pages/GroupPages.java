@@ -73,11 +73,16 @@ public final class GroupPages {
    * Deletes all pages once the record at {@code logPosition} is durable. Open readers fail at once.
    */
   public synchronized void queueDeletion(long logPosition) {
-    pins.forEach(pin -> pin.isOutdated = true);
-    snapshots.forEach(PageSnapshot::close);
+    failReaders();
     if (getPageCount() > 0) {
       addToQueue(new QueuedWrite(null, 0, logPosition));
     }
+  }
+
+  /** Fails the open queries and snapshots, whose rows no longer describe the pages. */
+  public synchronized void failReaders() {
+    pins.forEach(pin -> pin.isOutdated = true);
+    snapshots.forEach(PageSnapshot::close);
   }
 
   private synchronized void addToQueue(QueuedWrite queued) {

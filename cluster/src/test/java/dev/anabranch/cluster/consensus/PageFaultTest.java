@@ -30,6 +30,7 @@ final class PageFaultTest {
   private static final String REPAIRED_PAGES = "anabranch.pages.repaired";
   private static final String SCRUBBED_PAGES = "anabranch.pages.scrubbed";
   private static final String WRITTEN_PAGES = "anabranch.pages.written";
+  private static final String STARTED_TRANSFERS = "anabranch.consensus.transfers";
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
 
   private final ReplicaCluster cluster =
@@ -243,6 +244,30 @@ final class PageFaultTest {
         .isEqualTo(ledger.getCommittedSequence());
   }
 
+  /** The follower returns after the leader has truncated its log, so it copies the state. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyingPeerKeepsTheOnlyIntactPage(boolean readsDuringCopy) {
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    List<NodeId> followers = NODES.stream().filter(node -> !node.equals(leader)).toList();
+    NodeId holder = followers.getLast();
+    cluster.getMachine(holder).killProcess();
+    int pageIndex = findUnchangedPage(/* writeCount= */ 600);
+    zeroPage(leader, pageIndex);
+    zeroPage(followers.getFirst(), pageIndex);
+
+    cluster.startNode(holder);
+    cluster
+        .getScheduler()
+        .runUntil("the copy", () -> cluster.getCounter(holder, STARTED_TRANSFERS) > 0);
+    if (!readsDuringCopy) {
+      cluster.getScheduler().runFor(Duration.ofSeconds(60));
+    }
+
+    verifyReplica(leader);
+  }
+
   @Test
   void lostPagesAndADeadMemberDoNotStopItsReplacement() {
     stopWrites();
@@ -330,10 +355,14 @@ final class PageFaultTest {
 
   /** Returns a page with content, whose last write a checkpoint has removed from the logs. */
   private int findPageOutsideTheLog() {
+    return findUnchangedPage(/* writeCount= */ 300);
+  }
+
+  private int findUnchangedPage(int writeCount) {
     var disk = cluster.getMachine(ledger.getLastWriter()).getDisk();
     byte[] earlierFile = disk.readFile(PAGE_FILE, 0, LedgerPages.PAGE_COUNT * 4096);
     ledger.setWriting(true);
-    cluster.waitForWrites(300);
+    cluster.waitForWrites(writeCount);
     stopWrites();
     return IntStream.range(LedgerPages.HOT_PAGE_COUNT, LedgerPages.PAGE_COUNT)
         .filter(index -> earlierFile[index * 4096] != 0)
