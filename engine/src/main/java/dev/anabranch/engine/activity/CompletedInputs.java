@@ -4,6 +4,7 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.CompletedInput;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 import java.util.Collections;
@@ -78,6 +79,27 @@ public final class CompletedInputs {
   public static boolean hasRecentInput(WorkflowState state, CompletedStep step) {
     return state.getCompletedInputsList().stream()
         .anyMatch(input -> input.getInputKey() == step.getReceipt().getInputKey());
+  }
+
+  /**
+   * Returns the bound that replaces the lists when the current run is deleted. A listed input can
+   * have used or refused any result of an earlier version. The run's start follows every earlier
+   * deletion, so it keeps that bound also at a site that has reclaimed the tombstone.
+   */
+  public static long computeMinResultVersion(WorkflowStateOrBuilder state) {
+    TransitionId boundId =
+        state.getCompletedInputsCount() > 0
+            ? state.getTipId()
+            : state.getRunOrBuilder().getFirstTransitionId();
+    return boundId.getFailoverVersion();
+  }
+
+  /** Returns whether a deletion has cleared lists that can have had the input of {@code step}. */
+  public static boolean precedesDeletion(WorkflowState state, CompletedStep step) {
+    TransitionId originId = getResultOriginId(step);
+    long resultVersion =
+        TransitionIds.isNone(originId) ? step.getFailoverVersion() : originId.getFailoverVersion();
+    return resultVersion < state.getDeletedRun().getMinResultVersion();
   }
 
   /** Returns whether both steps have an input key, and can hold the result of one execution. */

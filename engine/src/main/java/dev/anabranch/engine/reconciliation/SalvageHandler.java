@@ -302,6 +302,7 @@ public final class SalvageHandler {
     long inputKey = Fingerprints.getInputKey(activity.getAttributes());
     return candidates.stream()
         .filter(step -> step.getReceipt().getInputKey() == inputKey)
+        .filter(step -> !CompletedInputs.precedesDeletion(state, step))
         .filter(
             step ->
                 steps.areUnused()

@@ -10,6 +10,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.child.ChainOrigins;
 import dev.anabranch.engine.state.Fingerprints;
@@ -76,7 +77,7 @@ public final class RunApplier {
     if (deleted.getRunId().equals(state.getRunOrBuilder().getRunId())) {
       state
           .setDeletedParentMessageId(state.getRunOrBuilder().getOrigin().getParentMessageId())
-          .setDeletedRun(summarizeRun(state.getRun()))
+          .setDeletedRun(summarizeRun(state))
           .clearRun()
           .clearOrphanedStartId()
           .clearCompletedInputs()
@@ -86,12 +87,14 @@ public final class RunApplier {
     }
   }
 
-  private static RunState summarizeRun(RunState run) {
+  private static RunState summarizeRun(WorkflowState.Builder state) {
+    RunState run = state.getRun();
     RunState.Builder summary =
         RunState.newBuilder()
             .setRunId(run.getRunId())
             .setStatus(run.getStatus())
             .setOrigin(run.getOrigin())
+            .setMinResultVersion(CompletedInputs.computeMinResultVersion(state))
             .addAllAttachedRequestIds(run.getAttachedRequestIdsList());
     summary.getStartBuilder().setFirstExecutionRunId(Runs.getFirstRunId(run));
     if (RollbackTermination.ORPHAN.matchesEvent(run.getCloseEvent())) {

@@ -9,12 +9,16 @@ import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.simulator.client.TextPayloads;
 import dev.anabranch.simulator.environment.NetworkFault;
 import dev.anabranch.simulator.scenario.Scenario;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.ChargingWorker;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -22,7 +26,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost result of a marked activity type is used once for the same input, in any order. */
 class SalvageByInputTest extends PaymentFixture {
@@ -76,6 +82,61 @@ class SalvageByInputTest extends PaymentFixture {
     scheduleCharges(central, "x");
 
     assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void refusedResultIsNotUsedAfterADeletion(int deletionCount, boolean receivesTailAfterDeletion) {
+    east.holdReplication();
+    scheduleCharges(east, "x");
+    PollActivityTaskQueueResponse lostTask = startCharge(east);
+    completeCharge(east, lostTask);
+    central.getClient().failOverByForce();
+    runCharge(central, "x");
+    if (!receivesTailAfterDeletion) {
+      finishScenario();
+    }
+    assertThat(catchApiException(() -> repeatReport(lostTask)).getCode()).isEqualTo(Code.NOT_FOUND);
+
+    IntStream.range(0, deletionCount).forEach(_ -> replaceDeletedRun());
+    finishScenario();
+    scheduleCharges(central, "x");
+
+    assertThat(getStepResults(central)).isEmpty();
+    assertThat(startCharge(central).getTaskToken()).isNotEmpty();
+    assertThat(catchApiException(() -> repeatReport(lostTask)).getCode()).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A refused result is salvaged once 256 marked steps have displaced its input",
+      withExceptions = AssertionError.class)
+  void refusedResultIsNotUsedAfterItsInputHasLeftTheRecentInputs() {
+    east.holdReplication();
+    scheduleCharges(east, "x");
+    PollActivityTaskQueueResponse lostTask = startCharge(east);
+    completeCharge(east, lostTask);
+    central.getClient().failOverByForce();
+    runCharge(central, "x");
+    finishScenario();
+    assertThat(catchApiException(() -> repeatReport(lostTask)).getCode()).isEqualTo(Code.NOT_FOUND);
+    IntStream.range(0, CompletedInputs.MAX_COUNT).forEach(index -> runCharge(central, "y" + index));
+
+    scheduleCharges(central, "x");
+
+    assertThat(getStepResults(central)).doesNotContain("x@east");
+  }
+
+  @Test
+  void resultThatFollowsADeletionIsUsed() {
+    runCharge(east, "x");
+    deleteRun(east, "");
+    startReplicated(AWAIT_RELEASE);
+    strandChargeAndFork();
+
+    scheduleCharges(central, "x");
+
+    assertThat(getStepResults(central)).containsExactly("y@central", "x@east");
   }
 
   @ParameterizedTest
@@ -256,6 +317,23 @@ class SalvageByInputTest extends PaymentFixture {
     scenario.waitUntil(
         "a part of the tail", () -> central.getCounterTotal(counterName) > transitionCount);
     east.killNodes();
+  }
+
+  private void replaceDeletedRun() {
+    deleteRun(central, "");
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+  }
+
+  private void repeatReport(PollActivityTaskQueueResponse lostTask) {
+    central
+        .getClient()
+        .call(
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
+            RespondActivityTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(lostTask.getTaskToken())
+                .setResult(TextPayloads.encodeText("x@east"))
+                .build());
   }
 
   private void strandChargeAndFork() {

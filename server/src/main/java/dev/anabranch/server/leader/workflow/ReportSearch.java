@@ -200,7 +200,8 @@ record ReportSearch(
     }
     boolean isUsableByInput =
         lostStep.getReceipt().hasInputKey()
-            && !CompletedInputs.hasRecentInput(snapshot.state(), lostStep);
+            && !CompletedInputs.hasRecentInput(snapshot.state(), lostStep)
+            && !CompletedInputs.precedesDeletion(snapshot.state(), lostStep);
     return isUsableByInput || canReachStep(loser, forkId, lostStep)
         ? new Undecided()
         : new Refused(/* isContested= */ true);
