@@ -44,7 +44,7 @@ class BacklogFailoverTest extends QueueFixture {
     WORKFLOW_IDS.forEach(
         id -> east.getClient().awaitEvents(id, EVENT_TYPE_ACTIVITY_TASK_SCHEDULED, 2));
     scenario.runFor(BACKLOG_DURATION);
-    assertThat(getBacklogCount()).isEqualTo(2 * WORKFLOW_IDS.size());
+    assertThat(getBacklogCount()).isEqualTo(2L * WORKFLOW_IDS.size());
     updateConfig(createUpdate().setUpdateQueueRateLimit(createRate(4)));
     scenario.runFor(Duration.ofSeconds(2));
     assertThat(getBacklogCount()).isGreaterThan(WORKFLOW_IDS.size());
