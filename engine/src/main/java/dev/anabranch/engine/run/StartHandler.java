@@ -62,6 +62,11 @@ public final class StartHandler {
       // A schedule repeats the request only if the branch that terminated the run has lost.
       return null;
     }
+    // This comes first, because a reopened run also has the request ID of the run that it copies.
+    if (!requestId.isEmpty() && requestId.equals(run.getOrigin().getFirstRequestId())) {
+      return new StartResult(
+          Runs.getFirstRunId(run), Runs.getFirstRunId(run), true, run.getStatus());
+    }
     if (isStartedBy(run, requestId)) {
       // A retry resolves to the run that the request started, also after it has continued as new.
       return new StartResult(
@@ -69,10 +74,6 @@ public final class StartHandler {
           Runs.getFirstRunId(run),
           true,
           run.getStatus());
-    }
-    if (!requestId.isEmpty() && requestId.equals(run.getOrigin().getFirstRequestId())) {
-      return new StartResult(
-          Runs.getFirstRunId(run), Runs.getFirstRunId(run), true, run.getStatus());
     }
     return run.getAttachedRequestIdsList().contains(requestId)
         ? StartResult.fromRun(run, /* started= */ false)

@@ -8,11 +8,36 @@ import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.systemtest.fixture.PaymentFixture;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import org.junit.jupiter.api.Test;
 
 /** A stranded signal that arrives after its workflow has completed. */
 class ReopenedRunTest extends PaymentFixture {
-  private final String firstRunId = startReplicated(AWAIT_RELEASE);
+  private final StartWorkflowExecutionRequest start =
+      scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+  private final String firstRunId = sendStart(east);
+
+  ReopenedRunTest() {
+    scenario.awaitReplication();
+  }
+
+  /** The TypeScript SDK takes the response's run for the first one of the chain. */
+  @Test
+  void retryOfTheStartNamesTheRunThatItStarted() {
+    completeBeforeStrandedSignal();
+
+    String runId = sendStart(central);
+    var termination = scenario.getRequests().createTerminate(WORKFLOW_ID).toBuilder();
+    central
+        .getClient()
+        .call(
+            WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+            termination.setFirstExecutionRunId(runId).build());
+
+    assertThat(runId).isEqualTo(firstRunId);
+  }
 
   @Test
   void reopeningIsReportedAtEverySite() {
@@ -37,6 +62,12 @@ class ReopenedRunTest extends PaymentFixture {
 
     assertThat(getCurrentRunId(central)).isEqualTo(firstRunId);
     assertThat(listLateSignalIds(central)).containsExactly(InputIds.forSignal(signal));
+  }
+
+  private String sendStart(SimulatedSite site) {
+    return site.getClient()
+        .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start)
+        .getRunId();
   }
 
   private String completeBeforeStrandedSignal() {
