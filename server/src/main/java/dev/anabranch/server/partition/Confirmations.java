@@ -65,6 +65,10 @@ public interface Confirmations {
   /** Completes when {@link #isConfirmed}. Fails with {@code UNAVAILABLE} after {@code timeout}. */
   CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout);
 
+  /** Like {@link #awaitConfirmed}, for the last committed transition of {@code failoverVersion}. */
+  CompletableFuture<Void> awaitConfirmedLog(
+      String namespaceId, long failoverVersion, Duration timeout);
+
   /**
    * Until {@code wait} completes, ships the namespace's log ahead of those of other partitions, and
    * exempts it from the standby's pacing. Call it only for the wait of a client.

@@ -59,6 +59,29 @@ class DrainageTest extends VersioningFixture {
     assertThat(getDrainageStatus(describeDeployment())).isEqualTo(VERSION_DRAINAGE_STATUS_DRAINED);
   }
 
+  /** A forced failover would make the run open again. */
+  @Test
+  void versionIsUsedUntilItsLastCloseIsConfirmed() {
+    NetworkFault hold = east.holdReplication();
+    completeWorkflowWithChild("");
+    assertThat(getDrainageStatus(describeDeployment())).isEqualTo(VERSION_DRAINAGE_STATUS_DRAINING);
+
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(2));
+    assertThat(getDrainageStatus(describeDeployment())).isEqualTo(VERSION_DRAINAGE_STATUS_DRAINED);
+  }
+
+  @Test
+  void versionStaysDrainedWhileOtherWritesAreUnconfirmed() {
+    completeWorkflowWithChild("");
+    assertThat(getDrainageStatus(describeDeployment())).isEqualTo(VERSION_DRAINAGE_STATUS_DRAINED);
+
+    east.holdReplication();
+    east.getClient().startWorkflow("other");
+
+    assertThat(getDrainageStatus(describeDeployment())).isEqualTo(VERSION_DRAINAGE_STATUS_DRAINED);
+  }
+
   @Test
   void versionIsUsedIfItPassesToAPartitionThatHasAlreadyAnswered() {
     for (int index = 0; index < 9; index++) {

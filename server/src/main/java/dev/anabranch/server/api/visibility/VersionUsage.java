@@ -12,15 +12,18 @@ import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.protocol.versioning.UnusedVersionsRequest;
 import dev.anabranch.protocol.versioning.UnusedVersionsResponse;
+import dev.anabranch.server.partition.Confirmations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WriteLease;
 import dev.anabranch.server.partition.store.PartitionTable;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,11 +34,17 @@ final class VersionUsage {
   /** Every version counts as used while more workflows than this have undelivered messages. */
   private static final int MAX_SENDER_COUNT = 256;
 
+  /** Shorter than the timeout of the search. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
+
   private final Partition partition;
   private final LeaderSession session;
 
   /** By {@link IndexLayout#getPinnedRunPrefix}. */
   private final Map<ByteString, Long> changeCounts = new HashMap<>();
+
+  /** The count of each version at which its lack of open runs was confirmed. */
+  private final Map<ByteString, Long> confirmedCounts = new HashMap<>();
 
   private record IndexRows(List<String> unusedVersionIds, List<WorkflowKey> senders) {}
 
@@ -69,7 +78,45 @@ final class VersionUsage {
         .runRead(namespaceId, session::confirmLeadership)
         .thenCompose(_ -> session.readScan(reader -> readIndexRows(reader, request)))
         .thenCompose(this::removeVersionsOfChildren)
+        .thenCompose(
+            ids -> selectConfirmedVersions(namespaceId, ids, response.getChangeCountsMap()))
         .thenApply(versionIds -> response.addAllVersionIds(versionIds).build());
+  }
+
+  /**
+   * Omits the versions whose last close a forced failover can still roll back.
+   *
+   * @param countsByVersionId the change counts from before the scan that found {@code unusedIds}
+   */
+  private CompletableFuture<List<String>> selectConfirmedVersions(
+      String namespaceId, List<String> unusedIds, Map<String, Long> countsByVersionId) {
+    Map<ByteString, Long> unconfirmedCounts = new HashMap<>();
+    List<String> confirmedIds = new ArrayList<>();
+    for (String versionId : unusedIds) {
+      ByteString prefix = IndexLayout.getPinnedRunPrefix(namespaceId, versionId);
+      long changeCount = countsByVersionId.getOrDefault(versionId, 0L);
+      if (confirmedCounts.getOrDefault(prefix, -1L) == changeCount) {
+        confirmedIds.add(versionId);
+      } else {
+        unconfirmedCounts.put(prefix, changeCount);
+      }
+    }
+    Confirmations confirmations = partition.getConfirmations();
+    if (unconfirmedCounts.isEmpty() || !confirmations.confirmsControlOperations(namespaceId)) {
+      return completedFuture(unusedIds);
+    }
+    OptionalLong failoverVersion = partition.getWriteLease().findWritableVersion(namespaceId);
+    if (failoverVersion.isEmpty()) {
+      return completedFuture(confirmedIds);
+    }
+    return confirmations
+        .awaitConfirmedLog(namespaceId, failoverVersion.getAsLong(), CONFIRMATION_TIMEOUT)
+        .thenApply(
+            _ -> {
+              confirmedCounts.putAll(unconfirmedCounts);
+              return unusedIds;
+            })
+        .exceptionally(_ -> confirmedIds);
   }
 
   private static IndexRows readIndexRows(KeyValueReader reader, UnusedVersionsRequest request) {

@@ -3,6 +3,7 @@ package dev.anabranch.server.multisite.replication;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.MultiSiteSteps;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -133,6 +134,14 @@ final class PartitionConfirmations implements Confirmations {
       String namespaceId, TransitionId id, Duration timeout) {
     peers.expediteShipping(namespaceId, id);
     return tracker.awaitConfirmed(namespaceId, id, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitConfirmedLog(
+      String namespaceId, long failoverVersion, Duration timeout) {
+    OriginLog log = logs.findLog(namespaceId, failoverVersion);
+    long sequence = log == null ? 0 : log.getCommitted().getSequence();
+    return awaitConfirmed(namespaceId, TransitionIds.createId(failoverVersion, sequence), timeout);
   }
 
   @Override
