@@ -12,6 +12,21 @@
 - **Cost.** One hash per termination or deletion, and at most 4,096 entries in a leader's memory. The receipt of a pause has another key, which a site of release 0.4.0 stores and does not look up.
 - **Why the simulator missed it.** `FinalRefusalInvariant` exempts the retries of requests without an ID.
 
+## Open: a cancelled call
+
+An independent tester (a model) got `NOT_FOUND` for the retry after `curl --max-time`, after a cancelled gRPC call, and once after a short deadline at a forwarding site.
+The leader knows only the call's timeout, so it counts a success that nobody receives as acknowledged. `retrySucceedsAfterACancelledAttempt` is the expected failure.
+
+Three fixes were designed, and none was built:
+
+| Design | Why it is not exact |
+| --- | --- |
+| The calling node tells the leader of the cancellation | The retry waits for the same confirmation as the first attempt, so its refusal can leave before that message arrives |
+| An equal request succeeds if it arrives while the first one waits | Two concurrent callers both succeed. A retry that arrives later is still refused |
+| The leader keeps the success until the calling node has probed its client and asked again | A change of leader between both calls refuses a stop that succeeds today, or applies it to a later run |
+
+An exact fix combines the first with a receipt for each delivered success, for which an equal request's refusal must wait. A lost response would remain.
+
 ## What has no fix
 
 The Java SDK's `GrpcSyncRetryer` runs the same function again, and adds no attempt number. Go adds a header and Python does not, as [a mock server showed](update-retried-in-another-chain.md#a-second-attempt).

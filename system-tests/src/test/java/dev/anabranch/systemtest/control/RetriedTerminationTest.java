@@ -92,6 +92,25 @@ final class RetriedTerminationTest extends ThreeSiteFixture {
 
   @Test
   @ExpectedToFail(
+      value = "The leader does not learn that a caller has cancelled its termination",
+      withExceptions = AssertionError.class)
+  void retrySucceedsAfterACancelledAttempt() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault hold = east.holdReplication();
+    var channel = east.getClient().getChannel();
+    var attempt =
+        channel.call(getTerminateWorkflowExecutionMethod(), termination, Duration.ofSeconds(60));
+    scenario.runFor(Duration.ofSeconds(1));
+    channel.cancelCalls();
+    scenario.waitUntil("the cancellation", attempt::isCompletedExceptionally);
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(sendTermination(termination)).isEqualTo(Code.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "The retry of a termination by workflow ID reaches a later run",
       withExceptions = AssertionError.class)
   void retrySparesALaterRun() {
