@@ -17,6 +17,7 @@ import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A request whose last attempt was refused for good has no effect on the winning branch. */
 final class FinalRefusalInvariant implements Invariant {
@@ -75,7 +76,8 @@ final class FinalRefusalInvariant implements Invariant {
       verify(
           !tree.getWinningTip().descendsFrom(effect)
               || isForgotten(write, effect, refusal)
-              || isLaterDelivery(write, effect, refusal),
+              || listOrigins(write, effect)
+                  .anyMatch(origin -> isLaterDelivery(write, origin, refusal)),
           "%s applies the refused %s, whose attempts were %s",
           effect,
           write,
@@ -95,6 +97,13 @@ final class FinalRefusalInvariant implements Invariant {
             && isRefusal(attempts.getLast())
             && (lastError == null || !lastError.hasDetail(NamespaceNotActiveFailure.class))
             && writes.listSuccessfulAttempts(write).stream().allMatch(WriteLog::isRejection));
+  }
+
+  /** A delivery is its own origin, and that of its re-injection after a rollback. */
+  private static Stream<StoredTransition> listOrigins(ClientWrite write, StoredTransition effect) {
+    return effect.getRecords().stream()
+        .filter(record -> WriteLog.getWriteId(record).equals(write.id()))
+        .flatMap(record -> WriteLog.findOrigin(effect, record).stream());
   }
 
   /** The stranded attempt of a refused signal is late, and an operator can deliver it. */

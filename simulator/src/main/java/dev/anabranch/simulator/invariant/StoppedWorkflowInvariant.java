@@ -34,8 +34,7 @@ final class StoppedWorkflowInvariant implements Invariant {
         .filter(TransitionRecord::hasInput)
         .findFirst()
         .filter(record -> record.getInput().hasOriginId())
-        .map(record -> record.getEvent().getWorkflowExecutionSignaledEventAttributes())
-        .ifPresent(signal -> checkOpeningSignal(transition, signal.getRequestId()));
+        .ifPresent(record -> checkOpeningSignal(transition, record));
   }
 
   private void checkDispatch(DispatchedTask task) {
@@ -53,11 +52,30 @@ final class StoppedWorkflowInvariant implements Invariant {
     }
   }
 
-  private void checkOpeningSignal(StoredTransition opening, String requestId) {
+  private void checkOpeningSignal(StoredTransition opening, TransitionRecord record) {
+    String requestId =
+        record.getEvent().getWorkflowExecutionSignaledEventAttributes().getRequestId();
+    // An operator's delivery to an open run is a new acceptance, whose rollback can reopen that
+    // run.
+    long deliveryNanos =
+        WriteLog.findOrigin(opening, record)
+            .filter(
+                origin ->
+                    !origin.equals(opening)
+                        && origin.getRecords().stream()
+                            .anyMatch(
+                                each ->
+                                    each.getInput()
+                                            .getInputId()
+                                            .equals(record.getInput().getInputId())
+                                        && each.getInput().getOriginId().equals(origin.getId())))
+            .map(StoredTransition::getCommitNanos)
+            .orElse(Long.MIN_VALUE);
     for (ClientWrite stop : listStopsBefore(opening)) {
       long stopNanos = writes.getStartNanos(stop);
       verify(
           !stop.runId().isEmpty()
+              || writes.wasAcknowledgedBefore(stop, deliveryNanos)
               || writes.getWrites(opening.getTree()).stream()
                   .filter(write -> write.id().equals(requestId))
                   .noneMatch(signal -> writes.wasAcknowledgedBefore(signal, stopNanos)),

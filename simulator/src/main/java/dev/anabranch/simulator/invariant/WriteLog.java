@@ -17,6 +17,7 @@ import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -54,6 +55,12 @@ final class WriteLog implements Invariant {
   /** Returns whether the workflow's validator has rejected the update of {@code call}. */
   static boolean isRejection(CallRecord call) {
     return getUpdateResponse(call).getOutcome().getFailure().equals(Commands.REJECTION_FAILURE);
+  }
+
+  static Optional<StoredTransition> findOrigin(
+      StoredTransition transition, TransitionRecord record) {
+    return Optional.ofNullable(
+        transition.getTree().findTransition(record.getInput().getOriginId()));
   }
 
   /** Returns whether {@code record} is a start or a reset, and not the continuation of a run. */
