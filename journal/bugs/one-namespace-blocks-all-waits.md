@@ -8,6 +8,6 @@
 - **Sibling:** 100,000 waits took about 400 MB whatever the heap. With 68,000 polls, a node with 1 GiB had 690 MB in its old generation. Waits now get a quarter of the heap.
 - **Also:** an overlong ID of a schedule, batch or standalone activity was refused as a `WorkflowId` with another length and limit.
 - **Tests:** `LoadLimitsIT`, of which 11 of 16 cases failed before; `RequestLimitsIT.limitsIdsThatGetAPrefix`; `AdmissionControllerTest.waitsOfOneNamespaceTakeAQuarterOfTheHeapAndLeaveRoomForAnother`, which was not run before the fix.
-- **Not divided:** the bytes of HTTP bodies and responses, whose small calls are always admitted. The operations that wait for a partition's loads were [divided later](waiting-operations-block-other-namespaces.md).
+- **Not divided:** the bytes of HTTP responses, whose small calls are always admitted. HTTP request bodies were [divided later](http-bodies-block-other-namespaces.md). The operations that wait for a partition's loads were [divided later](waiting-operations-block-other-namespaces.md).
 - **Cost:** a map update instead of an atomic addition, twice per call; not measured. Up to a quarter more memory when several namespaces are at their limits. With 1 GiB, 65,536 waits instead of 100,000.
 - **Why the simulator missed it:** its load reaches no limit.

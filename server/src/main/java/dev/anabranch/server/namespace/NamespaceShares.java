@@ -65,6 +65,10 @@ public final class NamespaceShares {
 
     /** Subtracts if {@code amount} is negative. */
     public void addAmount(long amount) {
+      if (amount == 0) {
+        // An entry with the amount 0 would never be removed.
+        return;
+      }
       amountsByNamespace.merge(
           namespace, amount, (held, _) -> held == -amount ? null : held + amount);
       totalAmount.addAndGet(amount);

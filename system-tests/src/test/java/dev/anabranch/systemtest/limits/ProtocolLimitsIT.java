@@ -216,7 +216,10 @@ final class ProtocolLimitsIT extends RunFixture {
       status = callUntilAdmitted(http, getStartWorkflowExecutionMethod(), start);
     } while (status.isOk());
 
-    assertRefusal(status, RESOURCE_EXHAUSTED, 64 * MIB);
+    assertRefusal(status, RESOURCE_EXHAUSTED, "bytes of HTTP request bodies of this namespace");
+    // The refusal begins with the held bytes. Only its limit depends on the free capacity.
+    long heldBytes = Long.parseLong(String.valueOf(status.getDescription()).split(" ", -1)[2]);
+    assertThat(heldBytes).isBetween(64L * MIB, 64L * MIB + MIB / 8);
     assertOk(sendSignal(http, NO_INPUT));
     assertHealthyDeployment();
     closeSockets();

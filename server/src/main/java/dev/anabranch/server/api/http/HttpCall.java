@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.api.frontend.CallContext;
 import dev.anabranch.server.api.frontend.CallHeaders;
 import dev.anabranch.server.api.security.Principal;
+import dev.anabranch.server.namespace.NamespaceShares;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.time.Duration;
@@ -29,6 +29,7 @@ public final class HttpCall {
   private final CallHeaders headers;
   private final HttpCapacity capacity;
   private final TcpProbe probe;
+  private final NamespaceShares.Account bodyAccount;
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private final List<Runnable> releaseTasks = new ArrayList<>();
   private final ByteString.Output body = ByteString.newOutput();
@@ -49,8 +50,9 @@ public final class HttpCall {
     this.headers = headers;
     this.capacity = capacity;
     this.probe = probe;
+    bodyAccount = capacity.getBodyAccount(target.getNamespace());
     releaseTasks.add(capacity.admitCall(target.getNamespace()));
-    releaseTasks.add(() -> capacity.addBodyBytes(-body.size()));
+    releaseTasks.add(() -> bodyAccount.addAmount(-body.size()));
   }
 
   public String getMethod() {
@@ -111,12 +113,9 @@ public final class HttpCall {
   void appendBody(ByteBuf data) {
     int byteCount = data.readableBytes();
     if (body.size() + byteCount > HttpCapacity.SMALL_MESSAGE_BYTES) {
-      Errors.requireBelowLimit(
-          "bytes of HTTP request bodies on this node",
-          capacity.getBodyBytes(),
-          HttpCapacity.MAX_BODY_BYTES);
+      bodyAccount.requireCapacity();
     }
-    capacity.addBodyBytes(byteCount);
+    bodyAccount.addAmount(byteCount);
     body.write(ByteBufUtil.getBytes(data), 0, byteCount);
   }
 

@@ -6,6 +6,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.namespace.NamespaceShares;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -24,7 +25,9 @@ final class HttpCapacity implements AutoCloseable {
   /** A body or a response up to this size is never refused, and waits for no larger one. */
   static final int SMALL_MESSAGE_BYTES = 16 << 10;
 
+  /** The limit of one namespace. */
   static final long MAX_BODY_BYTES = 64 << 20;
+
   static final long MAX_QUEUED_RESPONSE_BYTES = 64 << 20;
   static final int MAX_CALL_COUNT = 2_000;
   static final int MAX_CONNECTION_COUNT = MAX_CALL_COUNT + 500;
@@ -41,8 +44,11 @@ final class HttpCapacity implements AutoCloseable {
   private final AtomicLong responseBytes = new AtomicLong();
   private final Multiset<String> callNamespaces = HashMultiset.create();
   private final SequencedSet<Channel> idleConnections = new LinkedHashSet<>();
+  private final NamespaceShares bodyBytes =
+      new NamespaceShares(
+          "bytes of HTTP request bodies of this namespace on this node",
+          NamespaceShares.toCapacity(MAX_BODY_BYTES));
   private int connectionCount;
-  private long bodyBytes;
 
   HttpCapacity(Executor loop) {
     this.loop = loop;
@@ -100,12 +106,8 @@ final class HttpCapacity implements AutoCloseable {
     return () -> callNamespaces.remove(namespace);
   }
 
-  long getBodyBytes() {
-    return bodyBytes;
-  }
-
-  void addBodyBytes(int byteCount) {
-    bodyBytes += byteCount;
+  NamespaceShares.Account getBodyAccount(String namespace) {
+    return bodyBytes.getAccount(namespace);
   }
 
   /** {@code RESOURCE_EXHAUSTED} would tell the client that the call had no effect. */

@@ -35,6 +35,7 @@ final class HttpConnectionTest {
   private static final String WAIT = "GET /namespaces/%s/workflows/id/history";
   private static final String DESCRIBE = "GET /namespaces/default/workflows/";
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final int BODY_BYTES = 1 << 20;
 
   @AutoClose private final LoopbackListener server = new LoopbackListener();
   private final BlockingQueue<CallContext> waitingCalls = new LinkedBlockingQueue<>();
@@ -126,6 +127,39 @@ final class HttpConnectionTest {
   }
 
   @Test
+  void bodiesOfOneNamespaceLeaveCapacityForAnother() throws Exception {
+    BlockingQueue<Boolean> admissions = new LinkedBlockingQueue<>();
+    server
+        .getListener()
+        .addRoute(
+            "POST",
+            "/held/",
+            _ -> {
+              admissions.add(true);
+              return new CompletableFuture<>();
+            });
+    server
+        .getListener()
+        .addRoute("POST", "/served/", _ -> completedFuture(HttpReply.createText(200, "")));
+    for (int index = 0; index < HttpCapacity.MAX_BODY_BYTES / BODY_BYTES; index++) {
+      sendBody("POST /held/namespaces/busy", BODY_BYTES);
+      admissions.take();
+    }
+
+    assertThat(readResponse(sendBody("POST /served/namespaces/busy", BODY_BYTES)))
+        .startsWith("HTTP/1.1 429");
+    assertThat(
+            readResponse(
+                sendBody("POST /served/namespaces/busy", HttpCapacity.SMALL_MESSAGE_BYTES)))
+        .startsWith("HTTP/1.1 200");
+    // These bodies exceed the remaining capacity unless each call releases its bytes.
+    for (int index = 0; index < 32; index++) {
+      assertThat(readResponse(sendBody("POST /served/namespaces/other", BODY_BYTES)))
+          .startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void responsesBeyondTheLimitAreRefusedWhileClientsReadNothing() throws Exception {
     int responseBytes = 16 << 20;
     int clientCount = 16;
@@ -190,6 +224,12 @@ final class HttpConnectionTest {
             + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
             + String.join("", headers);
     socket.getOutputStream().write((head + "\r\n").getBytes(ISO_8859_1));
+    return socket;
+  }
+
+  private Socket sendBody(String requestLine, int byteCount) throws IOException {
+    Socket socket = sendRequest(requestLine, "Content-Length: " + byteCount + "\r\n");
+    socket.getOutputStream().write(new byte[byteCount]);
     return socket;
   }
 
