@@ -8,10 +8,24 @@
   - A retry that named a deleted run other than the first got `NOT_FOUND`. The tombstone has the update under the first run's ID, and nothing maps a deleted run to its chain.
   - A poll for the result got `NOT_FOUND`. SDKs report that as the error of the update.
   - A retry that named a deleted run got `FAILED_PRECONDITION` if a run with the update ID could have taken the update over from it.
-- **Fix.** All of them get `DATA_LOSS`. For a deleted run of an unknown chain, a retry is matched by its update ID, name and arguments, and a poll by its update ID in the last chain.
+- **Fix.** All of them get `DATA_LOSS`. For a deleted run of an unknown chain, they are matched by their update ID.
 - **Test.** `DeletedUpdateResultTest`. `FinalRefusalInvariant` no longer exempts an update whose run is deleted, which is why the simulator had missed the retries.
 - **Cost.** The error code changes, and SDKs repeat the call before they report it. A request that names an unknown run can get `DATA_LOSS` instead of `NOT_FOUND` if the workflow has had its update.
-- **Remains.** A poll has no arguments to match. One that names a deleted later run of a replaced chain gets `NOT_FOUND`, like any read of that run.
+
+## A deletion during the call (seeds 4200140 and 4200413)
+
+- **Found by** the simulator, once the exemption was gone.
+- **Symptom.** The retry of an applied update-with-start got `NOT_FOUND`.
+- **Cause.** The leader found the update in the current run, which had just been terminated. The deletion committed before the wait read that run. An update and a poll looked the update up again after such an error, but an update-with-start did not.
+- **Siblings.**
+  - The update was in an earlier run, which was deleted between two reads. Only the first read reported `DATA_LOSS`.
+  - A poll that named a deleted later run of a replaced chain got `NOT_FOUND`, because only the last chain was searched.
+  - So did a retry, if a later chain had an equal update, because only the last acceptance was examined.
+- **Fix.** In all three calls, a wait that misses its run passes `UpdateHandlers.checkMissingRun`, which asks the request table. An admitted call knows its chain, and a poll or retry that names a deleted run searches all chains. A wait that began at an entry of the table reports `DATA_LOSS` whichever read fails.
+- **Test.** `UpdateDeletionRaceTest` sends each kind of retry at 81 offsets from the deletion. `DeletedUpdateResultTest` has the poll.
+- **Cost.** A poll that names an unknown run makes one seek for each chain of the workflow ID that has taken an update, as such a retry already did. Such a retry is no longer compared by name and arguments.
+- **Wrong guess.** That the deletion of an open run alone would reproduce the seeds. It did so at no offset. The test needs a separate termination, sent together with the deletion.
+- **Why the tests missed it.** They sent the retry 30 s after the deletion.
 
 ## Options
 

@@ -23,6 +23,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention deletes the run of an update before its caller has the result. */
 final class DeletedUpdateResultTest extends ThreeSiteFixture {
@@ -89,6 +90,27 @@ final class DeletedUpdateResultTest extends ThreeSiteFixture {
             .setWorkflowExecution(request.getWorkflowExecution());
     assertThat(sendOnce(getUpdateWorkflowExecutionMethod(), otherUpdate.build()))
         .isEqualTo(Code.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollThatNamesADeletedLaterRunOfAReplacedChainIsNotRefused(boolean isIdReused) {
+    Step continuation = new Step.ContinueAsNew();
+    startReplicatedWithWorker(continuation, AWAIT_RELEASE, continuation);
+    scenario.runFor(Duration.ofSeconds(5));
+    UpdateWorkflowExecutionRequest request = createRequest(getCurrentRunId(east)).build();
+    east.getClient().call(getUpdateWorkflowExecutionMethod(), request);
+    sendSignal(east, "release");
+    scenario.runFor(Duration.ofSeconds(30));
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    if (isIdReused) {
+      east.getClient().call(getUpdateWorkflowExecutionMethod(), update);
+    }
+
+    assertThat(pollUpdate(request, request.getRequest().getMeta().getUpdateId()))
+        .isEqualTo(Code.DATA_LOSS);
+    assertThat(sendOnce(getUpdateWorkflowExecutionMethod(), request)).isEqualTo(Code.DATA_LOSS);
+    assertThat(pollUpdate(request, "never-sent")).isEqualTo(Code.NOT_FOUND);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.anabranch.server.api.update;
 import com.google.rpc.Code;
 import dev.anabranch.engine.request.RequestTable;
 import dev.anabranch.engine.run.StartIndex;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateDelivery;
 import dev.anabranch.engine.update.UpdateIndex;
@@ -10,9 +11,12 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.leader.workflow.LeaderCall;
 import dev.anabranch.server.partition.entry.InputLookup;
+import dev.anabranch.server.partition.store.WorkflowRows;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Finds the update {@code updateId} in the chain of a named run, which can have been replaced. */
 record NamedChainLookup(LeaderCall call, String updateId) {
@@ -29,6 +33,29 @@ record NamedChainLookup(LeaderCall call, String updateId) {
                                 table ->
                                     findDeliveryOfRun(lastOrigin, table)
                                         .or(() -> findDeliveryOfRun(namedRun, table)))));
+  }
+
+  /** Returns the entries of the update in all chains, that of the last chain first. */
+  CompletableFuture<List<UpdateDelivery>> listDeliveries() {
+    return findDelivery(/* runId= */ "")
+        .thenCompose(
+            last ->
+                call.getPartition()
+                    .readRows(
+                        call.getKey(),
+                        rows ->
+                            Stream.concat(last.stream(), readDeliveries(rows))
+                                .distinct()
+                                .toList()));
+  }
+
+  private Stream<UpdateDelivery> readDeliveries(WorkflowRows rows) {
+    RequestTable table = InputLookup.openTable(rows);
+    return rows.listInputIdPrefixes(InputIds.UPDATE_PREFIX).stream()
+        .map(prefix -> prefix.substring(InputIds.UPDATE_PREFIX.length(), prefix.length() - 1))
+        .flatMap(
+            originRunId ->
+                Stream.ofNullable(UpdateIndex.findDeliveryOfOrigin(originRunId, updateId, table)));
   }
 
   private Optional<UpdateDelivery> findDeliveryOfRun(RunState run, RequestTable table) {

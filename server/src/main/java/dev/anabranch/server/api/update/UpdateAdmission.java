@@ -49,10 +49,15 @@ final class UpdateAdmission {
   /**
    * The location of the update.
    *
+   * @param originRunId the origin run under which an acceptance of the update has its entry
    * @param delivery null unless a run before the current one took the update
    * @param isCurrentChain false if another chain has replaced that of {@code run}
    */
-  record Location(StartResult run, @Nullable UpdateDelivery delivery, boolean isCurrentChain)
+  record Location(
+      StartResult run,
+      String originRunId,
+      @Nullable UpdateDelivery delivery,
+      boolean isCurrentChain)
       implements Attempt {}
 
   /** {@code start} is null unless the call is an update-with-start. */
@@ -125,7 +130,11 @@ final class UpdateAdmission {
     if (receipt != null
         && !isRepeat
         && (start == null || accepted != null || receipt.getStarted())) {
-      return new Location(StartResult.fromStored(receipt), accepted, /* isCurrentChain= */ false);
+      return new Location(
+          StartResult.fromStored(receipt),
+          getOriginRunId(receipt),
+          accepted,
+          /* isCurrentChain= */ false);
     }
     RunState lastRun = getLastRun(decision);
     UpdateDelivery delivery =
@@ -135,6 +144,7 @@ final class UpdateAdmission {
     if (delivery != null && !decision.hasRun()) {
       return new Location(
           StartResult.fromRun(lastRun, /* started= */ false),
+          delivery.originRunId(),
           delivery,
           /* isCurrentChain= */ false);
     }
@@ -161,7 +171,7 @@ final class UpdateAdmission {
       RequestReceipts.recordResult(
           decision, receiptKey, result.toStored().toBuilder().setOriginRunId(originRunId).build());
     }
-    return new Location(result, delivery, /* isCurrentChain= */ true);
+    return new Location(result, originRunId, delivery, /* isCurrentChain= */ true);
   }
 
   /**

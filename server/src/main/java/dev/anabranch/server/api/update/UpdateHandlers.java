@@ -20,7 +20,9 @@ import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -106,7 +108,11 @@ record UpdateHandlers(boolean isRepeatOnly) {
                 progress instanceof UpdateProgress.Missing
                     ? awaitUpdateOfChain(call, waiter, runId, reference.getUpdateId())
                     : completedFuture(progress))
-        .exceptionallyCompose(failure -> checkPollRefusal(call, waiter, reference, failure))
+        .exceptionallyCompose(
+            failure ->
+                checkMissingRun(
+                    failure,
+                    () -> awaitUpdateOfMissingRun(call, waiter, runId, reference.getUpdateId())))
         .thenApply(
             progress -> {
               UpdateWorkflowExecutionResponse response =
@@ -123,23 +129,61 @@ record UpdateHandlers(boolean isRepeatOnly) {
             });
   }
 
-  /** SDKs report the error of a poll as that of its update, which a deleted run can have taken. */
-  private static CompletableFuture<UpdateProgress> checkPollRefusal(
-      LeaderCall call, UpdateWaiter waiter, UpdateRef reference, Throwable failure) {
+  /**
+   * A deletion can commit at any point of a wait, and SDKs report the error of a poll as that of
+   * its update. So {@code NOT_FOUND} for a run stands only if {@code tableLookup} lacks the update
+   * too.
+   */
+  private static CompletableFuture<UpdateProgress> checkMissingRun(
+      Throwable failure, Supplier<CompletableFuture<UpdateProgress>> tableLookup) {
     ApiException error = ApiException.fromFailure(failure);
     if (error.getCode() != Code.NOT_FOUND) {
       throw error;
     }
-    String runId = reference.getWorkflowExecution().getRunId();
-    String updateId = reference.getUpdateId();
+    return tableLookup
+        .get()
+        .thenApply(
+            progress -> {
+              if (progress instanceof UpdateProgress.Missing) {
+                throw error;
+              }
+              return progress;
+            });
+  }
+
+  private static CompletableFuture<UpdateProgress> awaitUpdateOfMissingRun(
+      LeaderCall call, UpdateWaiter waiter, String runId, String updateId) {
     return awaitUpdateOfChain(call, waiter, runId, updateId)
         .thenCompose(
             progress ->
                 progress instanceof UpdateProgress.Missing && !runId.isEmpty()
-                    ? awaitUpdateOfChain(call, waiter, /* runId= */ "", updateId)
-                        .thenCompose(other -> filterByDeletedRun(call, other, runId))
-                    : completedFuture(progress))
-        .thenApply(progress -> new UpdateProgress.Found(progress.requireResponse(() -> error)));
+                    ? awaitUpdateOfAnyChain(call, waiter, runId, updateId)
+                    : completedFuture(progress));
+  }
+
+  /** Nothing maps a deleted run to its chain unless it is an origin, so it can be of any chain. */
+  private static CompletableFuture<UpdateProgress> awaitUpdateOfAnyChain(
+      LeaderCall call, UpdateWaiter waiter, String deletedRunId, String updateId) {
+    return new NamedChainLookup(call, updateId)
+        .listDeliveries()
+        .thenCompose(deliveries -> awaitFirstUpdate(call, waiter, deliveries, deletedRunId));
+  }
+
+  /** Waits for the first of {@code deliveries} that {@code deletedRunId} can have received. */
+  private static CompletableFuture<UpdateProgress> awaitFirstUpdate(
+      LeaderCall call, UpdateWaiter waiter, List<UpdateDelivery> deliveries, String deletedRunId) {
+    CompletableFuture<UpdateProgress> result = completedFuture(new UpdateProgress.Missing());
+    for (UpdateDelivery delivery : deliveries) {
+      result =
+          result.thenCompose(
+              progress ->
+                  progress instanceof UpdateProgress.Found
+                      ? completedFuture(progress)
+                      : waiter
+                          .findOriginalUpdate(delivery)
+                          .thenCompose(other -> filterByDeletedRun(call, other, deletedRunId)));
+    }
+    return result;
   }
 
   /**
@@ -210,11 +254,7 @@ record UpdateHandlers(boolean isRepeatOnly) {
                                         request.getRequest(),
                                         canReachAnyChain ? null : run,
                                         missing)
-                                    : waiter
-                                        .awaitEqualUpdate(
-                                            request.getRequest(), /* run= */ null, missing)
-                                        .thenCompose(
-                                            equal -> filterByDeletedRun(call, equal, runId)))
+                                    : awaitUpdateOfAnyChain(call, waiter, runId, updateId))
                     : completedFuture(progress))
         .thenApply(progress -> progress.requireResponse(() -> error));
   }
@@ -252,7 +292,15 @@ record UpdateHandlers(boolean isRepeatOnly) {
         new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
     UpdateDelivery delivery = location.delivery();
     if (delivery == null) {
-      return waiter.awaitUpdate(location.run().runId());
+      return waiter
+          .awaitUpdate(location.run().runId())
+          .exceptionallyCompose(
+              failure ->
+                  checkMissingRun(
+                      failure,
+                      () ->
+                          awaitUpdateOfChain(
+                              call, waiter, location.originRunId(), getUpdateId(request))));
     }
     return waiter.findUpdateOfChain(
         delivery, location.run().firstRunId(), request.getWorkflowExecution().getRunId());

@@ -97,13 +97,13 @@ final class UpdateWaiter {
         .getHistoryReader()
         .readRunEvents(
             call.getKey(), delivery.resetRunIds().getFirst(), (_, event) -> isAdmission(event))
-        .exceptionallyCompose(this::reportDeletedRun)
         .thenCompose(
             history ->
                 Updates.hasUpdate(history.run(), updateId)
                         || history.events().stream().anyMatch(this::isAdmission)
                     ? awaitUpdateOfResetRun(removePayloads(history.run()))
-                    : findOriginalUpdate(delivery.dropNewestResetRun()));
+                    : findOriginalUpdate(delivery.dropNewestResetRun()))
+        .exceptionallyCompose(this::reportDeletedRun);
   }
 
   /**
@@ -122,7 +122,11 @@ final class UpdateWaiter {
   }
 
   private CompletableFuture<UpdateProgress> awaitAcceptedUpdate(TransitionId acceptanceId) {
-    return findOriginalRunId(acceptanceId).thenCompose(this::awaitUpdate);
+    return call.getPartition()
+        .getHistoryReader()
+        .readTransition(call.getKey(), acceptanceId)
+        .thenCompose(transition -> awaitUpdate(getRunIdOfUpdate(transition)))
+        .exceptionallyCompose(this::reportDeletedRun);
   }
 
   private boolean isAdmission(HistoryEvent event) {
@@ -144,16 +148,7 @@ final class UpdateWaiter {
                     : progress);
   }
 
-  private CompletableFuture<String> findOriginalRunId(TransitionId originalId) {
-    Partition partition = call.getPartition();
-    return partition
-        .getHistoryReader()
-        .readTransition(call.getKey(), originalId)
-        .thenCompose(transition -> partition.readRun(call.getKey(), getRunIdOfUpdate(transition)))
-        .thenApply(RunState::getRunId)
-        .exceptionallyCompose(this::reportDeletedRun);
-  }
-
+  /** Apply it to the whole wait for an accepted update: a deletion can commit between any reads. */
   private <T> CompletableFuture<T> reportDeletedRun(Throwable failure) {
     return failedFuture(
         ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
