@@ -7,6 +7,7 @@
 - **Fix.** `UnacknowledgedStops` remembers the hash of a stop whose handler succeeded, and whose call then failed or outlasted its timeout. The next equal request that would get `NOT_FOUND` succeeds instead.
 - **A regression of that fix,** found by an independent tester (a model). The entry had no run, so an equal termination by workflow ID got OK after a later run had completed by its own code.
   It now succeeds only if the last run's close is that termination (`terminationOfALaterCompletedRunIsNoRetry`).
+  That check then refused a true retry that names an earlier chain, as a further tester (a model) found (`retryThatNamesItsChainSucceedsAfterALaterStart`). A retry that names neither run nor chain still gets `NOT_FOUND` once the run is deleted.
 - **A sibling.** `PauseActivityRequest` has a request ID, which the server ignored. Its retry got `NOT_FOUND`, or paused the next activity with that ID or type. It is now a key of the request table.
 - **Tests.** `RetriedTerminationTest`, and `RetriedActivityReportTest.repeatedPauseWithARequestIdSucceedsAndSparesTheNextActivity`.
 - **Cost.** One hash per termination or deletion, and at most 4,096 entries in a leader's memory. The receipt of a pause has another key, which a site of release 0.4.0 stores and does not look up.

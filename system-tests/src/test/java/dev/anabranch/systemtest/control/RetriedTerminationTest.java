@@ -71,6 +71,16 @@ final class RetriedTerminationTest extends ThreeSiteFixture {
   }
 
   @Test
+  void retryThatNamesItsChainSucceedsAfterALaterStart() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    var request = termination.toBuilder().setFirstExecutionRunId(runId).build();
+    sendUnconfirmed(getTerminateWorkflowExecutionMethod(), request);
+    startReplicated(AWAIT_RELEASE);
+
+    assertThat(sendTermination(request)).isEqualTo(Code.OK);
+  }
+
+  @Test
   void terminationWithAnotherReasonIsNoRetry() {
     startReplicated(AWAIT_RELEASE);
     sendUnconfirmed(getTerminateWorkflowExecutionMethod(), termination);

@@ -53,6 +53,25 @@ class SalvageByInputTest extends PaymentFixture {
   }
 
   @Test
+  void resultIsUsedAlthoughAPurgedRunHadItsInput() {
+    runCharge(east, "x");
+    String firstRunId = getCurrentRunId(east);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    startReplicated(AWAIT_RELEASE);
+    deleteRun(east, firstRunId);
+    scenario.runFor(Duration.ofMinutes(1));
+    east.holdReplication();
+    runCharge(east, "x");
+    central.getClient().failOverByForce();
+    sendSignal(central, "fork");
+    finishScenario();
+
+    scheduleCharges(central, "x");
+
+    assertThat(getStepResults(central)).containsExactly("x@east");
+  }
+
+  @Test
   void resultIsNotUsedAgainAtASiteThatReceivesItAfterItsUse() {
     NetworkFault eastHold = holdReplication(east, central);
     holdReplication(east, west);

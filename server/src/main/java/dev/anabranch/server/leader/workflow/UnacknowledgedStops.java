@@ -7,7 +7,9 @@ import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
@@ -108,11 +110,15 @@ final class UnacknowledgedStops {
             && termination.getWorkflowExecution().getRunId().isEmpty()
         ? partition
             .readWorkflow(key)
-            .thenApply(
-                snapshot ->
-                    ExecutionHandlers.isTerminationBy(
-                        snapshot.state().getRun().getCloseEvent(), termination))
+            .thenApply(snapshot -> canHaveClosed(termination, snapshot.state().getRun()))
         : completedFuture(true);
+  }
+
+  private static boolean canHaveClosed(
+      TerminateWorkflowExecutionRequest request, RunState lastRun) {
+    String firstRunId = request.getFirstExecutionRunId();
+    return (!firstRunId.isEmpty() && !firstRunId.equals(Runs.getFirstRunId(lastRun)))
+        || ExecutionHandlers.isTerminationBy(lastRun.getCloseEvent(), request);
   }
 
   private void addStop(long requestHash, OptionalLong appliedVersion) {

@@ -69,7 +69,10 @@ final class UsedResultScan {
                     }));
   }
 
-  /** The state at the purge boundary stands for the transitions that it replaces. Blocking. */
+  /**
+   * The state at the purge boundary stands for the transitions that it replaces. They cannot have
+   * used a later result. Blocking.
+   */
   private static List<CompletedStep> selectUsedSteps(
       WorkflowRows rows, Branch winner, TransitionId boundaryId, List<CompletedStep> candidates) {
     WorkflowState purgedState =
@@ -98,7 +101,8 @@ final class UsedResultScan {
         .filter(
             step ->
                 usedStepKeys.contains(step.getReceipt().getStepKey())
-                    || CompletedInputs.canHaveUsed(purgedState, step))
+                    || (!TransitionIds.isAfter(CompletedInputs.getResultOriginId(step), boundaryId)
+                        && CompletedInputs.canHaveUsed(purgedState, step)))
         .toList();
   }
 }
