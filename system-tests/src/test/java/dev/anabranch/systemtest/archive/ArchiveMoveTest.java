@@ -95,6 +95,29 @@ class ArchiveMoveTest extends ArchiveFixture {
     assertThat(readFeed().listRunIds()).isEqualTo(archivedRunIds);
   }
 
+  /** Follows the steps of docs/archive.md, with a removal after the first copy. */
+  @Test
+  void runThatWasErasedDuringTheFirstCopyStaysErased() {
+    setArchive(URL);
+    String erasedRunId = closeRun(east, WORKFLOW_ID);
+    String keptRunId = closeRun(east, "kept");
+    awaitExpiry();
+    copyObjects(_ -> true);
+    assertThat(removeRuns(east, WORKFLOW_ID, "")).containsExactly(erasedRunId);
+
+    copyObjects(_ -> true);
+    setArchive(NEW_URL);
+    copyObjects(url -> !objects.containsKey(url.replace(URL, NEW_URL)));
+    String laterRunId = closeRun(east, "later");
+    awaitExpiry();
+
+    assertThat(catchApiException(() -> describeRun(east, erasedRunId)).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+    assertThat(listArchivedRunIds(east, "")).containsExactlyInAnyOrder(keptRunId, laterRunId);
+    assertThat(readFeed(NEW_URL).listRunIds()).containsExactlyInAnyOrder(keptRunId, laterRunId);
+    assertThat(readFeed(NEW_URL).removedRunIds).containsExactly(erasedRunId);
+  }
+
   private void copyObjects(Predicate<String> urlFilter) {
     Map.copyOf(objects)
         .forEach(
