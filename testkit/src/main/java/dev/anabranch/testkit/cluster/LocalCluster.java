@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.testkit.cluster.ClusterStatus.NodeState;
 import dev.anabranch.testkit.link.LinkFault;
 import java.io.IOException;
@@ -354,6 +355,11 @@ public final class LocalCluster implements SiteControl, AutoCloseable {
 
   public Path getDataDirectory(String node) throws IOException {
     return directory.getDataDirectory(directory.readState().resolveTarget(node).getFirst());
+  }
+
+  public Path getPageFile(String node, int partitionIndex) throws IOException {
+    String fileName = String.valueOf(GroupId.forPartition(partitionIndex).getNumber());
+    return getDataDirectory(node).resolve("pages").resolve(fileName);
   }
 
   public DiskEmulator getDiskEmulator(String node) throws IOException {

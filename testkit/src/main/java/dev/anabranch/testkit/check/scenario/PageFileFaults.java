@@ -2,7 +2,6 @@ package dev.anabranch.testkit.check.scenario;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.protocol.backup.BackupChunkRequest;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.HoldBackupRequest;
@@ -114,10 +113,10 @@ final class PageFileFaults {
         () -> backup.isDone() || listRepairs().size() > earlierRepairCount);
     cluster.kill(node);
     Map<Path, byte[]> files = readPageFiles();
-    boolean isInterrupted =
-        listRepairs().stream()
-            .skip(earlierRepairCount)
-            .anyMatch(repair -> hasEqualFirstPage(repair, damagedFiles, files));
+    boolean isInterrupted = false;
+    for (MatchResult repair : listRepairs().stream().skip(earlierRepairCount).toList()) {
+      isInterrupted |= hasEqualFirstPage(repair, damagedFiles, files);
+    }
     restartWithoutSlowdown();
     backup.join();
     run.addCount("kills during a page repair", isInterrupted ? 1 : 0);
@@ -134,13 +133,13 @@ final class PageFileFaults {
   }
 
   private boolean hasEqualFirstPage(
-      MatchResult repair, Map<Path, byte[]> firstFiles, Map<Path, byte[]> secondFiles) {
-    String fileName =
-        String.valueOf(GroupId.forPartition(Integer.parseInt(repair.group(1))).getNumber());
+      MatchResult repair, Map<Path, byte[]> firstFiles, Map<Path, byte[]> secondFiles)
+      throws IOException {
+    Path pageFile = cluster.getPageFile(node, Integer.parseInt(repair.group(1)));
     int start = Integer.parseInt(repair.group(2)) * BLOCK_BYTES;
     int end = start + BLOCK_BYTES;
     return firstFiles.entrySet().stream()
-        .filter(file -> file.getKey().endsWith(fileName) && file.getValue().length >= end)
+        .filter(file -> file.getKey().equals(pageFile) && file.getValue().length >= end)
         .anyMatch(
             file ->
                 Arrays.equals(
