@@ -15,6 +15,7 @@
 | Case | Why the server cannot refuse it |
 | --- | --- |
 | The Go SDK describes the workflow ID, and waits for the run that the description names | That wait equals the wait of the client that started the earlier run, which must get its result. Refusing the description would hide every closed workflow from operators during an outage |
+| A standby without `forward-writes` answers, as an independent tester (a model) showed | It serves its own replica, which can lack a later start without any failover |
 | The earlier run is open at the new site, because its close is stranded too | If the new site completes that run, the later start rolls back, and the earlier run is the current one for good. A wait by workflow ID then has no other true answer |
 
-`goClientGetsNoResultFromBeforeAStrandedStart` is the expected failure. A client avoids both by waiting on the handle that its start returned.
+`goClientGetsNoResultFromBeforeAStrandedStart` is the expected failure. A client avoids all three by waiting on the handle that its start returned.

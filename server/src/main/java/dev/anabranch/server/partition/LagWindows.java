@@ -6,6 +6,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +52,7 @@ public interface LagWindows {
    * Returns whether the workflow has a part of an arriving tail that has lost, and can lack some of
    * its inputs and outcomes. If so, they are fetched ahead of the rest.
    */
-  boolean awaitsLosingTail(WorkflowKey key, HistoryTree tree);
+  boolean awaitsLosingTail(WorkflowEntry entry);
 
   /**
    * Returns whether such a tail can still bring an outcome of {@code activity}. If so, the

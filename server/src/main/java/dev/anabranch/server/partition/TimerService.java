@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Visits timer rows as they fall due.
@@ -48,6 +49,7 @@ final class TimerService {
   private final TimerIndex index;
   private final Map<String, Wakeup> wakeups = new HashMap<>();
   private final Map<String, Long> writableSinceMillis = new HashMap<>();
+  private Predicate<WorkflowKey> hold = _ -> false;
   private Consumer<WorkflowTransaction> deadlineHandler =
       update -> DeadlineHandler.fireDueDeadlines(update.getDecision());
 
@@ -189,6 +191,10 @@ final class TimerService {
     return true;
   }
 
+  void setHold(Predicate<WorkflowKey> newHold) {
+    hold = newHold;
+  }
+
   private void fireDeadlines(TimerRow row, WorkflowEntry entry, InputLookup inputs) {
     AtomicBoolean isHeld = new AtomicBoolean();
     TransitionId previousTipId = entry.getState().getTipId();
@@ -199,7 +205,7 @@ final class TimerService {
                 entry,
                 inputs,
                 update -> {
-                  isHeld.set(update.holdsDeadlines());
+                  isHeld.set(update.holdsDeadlines() || hold.test(entry.getKey()));
                   if (!isHeld.get()) {
                     deadlineHandler.accept(update);
                   }

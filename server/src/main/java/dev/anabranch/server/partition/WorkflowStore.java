@@ -373,6 +373,11 @@ public final class WorkflowStore implements Partition {
                     key, List.of(), (entry, _) -> waiters.addWaiter(entry, condition, timeout)));
   }
 
+  /** No deadline of a workflow fires while {@code hold} accepts its key. */
+  public void setDeadlineHold(Predicate<WorkflowKey> hold) {
+    timerService.setHold(hold);
+  }
+
   @Override
   public void addDecisionHook(DecisionHook hook) {
     pipeline.addHook(hook);

@@ -165,7 +165,7 @@ public final class WorkflowTransaction {
     return entry.hasSalvageableSteps()
         && hasPartialTail()
         && SalvageHandler.hasSalvageableActivity(decision.getState(), entry.getLostSteps())
-        && replication.lagWindows().awaitsLosingTail(getKey(), entry.getTree());
+        && replication.lagWindows().awaitsLosingTail(entry);
   }
 
   private boolean canOutcomeArrive(PendingActivity activity, long followedVersion) {
@@ -179,11 +179,11 @@ public final class WorkflowTransaction {
    * Returns whether no deadline may fire, because an arriving tail can have an outcome or a signal
    * that preceded it. That is then fetched, and a signal is re-injected first.
    */
-  boolean holdsDeadlines() {
+  public boolean holdsDeadlines() {
     return awaitsOwnTail()
         || (hasPartialTail()
             && (mayHavePendingInputs()
-                || replication.lagWindows().awaitsLosingTail(getKey(), entry.getTree())
+                || replication.lagWindows().awaitsLosingTail(entry)
                 || awaitsOutcomeOfAttempt()));
   }
 

@@ -63,6 +63,7 @@ final class Reconciler {
         new DirtyWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
     this.window = new ReinjectionWindow(store, dirtyWorkflows);
     this.signalHolds = new SignalHolds(store, dirtyWorkflows::enqueueWorkflow);
+    store.setDeadlineHold(signalHolds::holdsDeadlines);
   }
 
   void start() {

@@ -56,6 +56,9 @@ final class SignalHolds {
     /** Whether the winner has scheduled only steps that no losing branch has at that position. */
     boolean hasDiverged;
 
+    /** Whether an arriving tail has held a due deadline, which then waits for the signals. */
+    boolean holdsDeadlines;
+
     TransitionId salvageBoundId = PrecedingSteps.MIN_ID;
 
     /** Present while a signal waits. */
@@ -76,7 +79,7 @@ final class SignalHolds {
     WorkflowKey key = entry.getKey();
     cancelWakeup(holds.get(key));
     cancelTailCheck(key);
-    if (!store.getLagWindows().awaitsLosingTail(key, entry.getTree())) {
+    if (!store.getLagWindows().awaitsLosingTail(entry)) {
       return false;
     }
     tailChecks.put(
@@ -107,12 +110,20 @@ final class SignalHolds {
     boolean mustWait =
         hold.progress.awaitsTask(decision, lostSteps, signal.getReceipt())
             || update.awaitsOmittedResult();
-    Duration timeout = getRemainingTime(hold, decision);
+    Duration timeout = getRemainingTime(hold, update);
     if (!mustWait || hold.hasDiverged || !timeout.isPositive()) {
       return false;
     }
     hold.wakeup = store.getSession().getLoop().schedule(timeout, () -> passRequester.accept(key));
     return true;
+  }
+
+  /** Returns whether the deadlines wait for a held signal, although its tail can have ended. */
+  boolean holdsDeadlines(WorkflowKey key) {
+    Hold hold = holds.get(key);
+    return hold != null
+        && hold.holdsDeadlines
+        && getNowNanos() - hold.expiryNanos < DEADLINE_MARGIN.toNanos();
   }
 
   /** Call it once {@code update} has re-injected {@code input}, the last of its lost task. */
@@ -186,15 +197,19 @@ final class SignalHolds {
     return hold;
   }
 
-  private Duration getRemainingTime(Hold hold, Decision decision) {
+  private Duration getRemainingTime(Hold hold, WorkflowTransaction update) {
+    Decision decision = update.getDecision();
     long deadlineMillis =
         decision.getRun().getTimersList().stream()
             .mapToLong(PendingTimer::getFireTimeMillis)
             .reduce(RunTimeouts.getDeadlineMillis(decision.getRun()), Math::min);
     Duration untilDeadline =
         Duration.ofMillis(deadlineMillis - decision.getTimeMillis()).minus(DEADLINE_MARGIN);
+    hold.holdsDeadlines |= !untilDeadline.isPositive() && update.holdsDeadlines();
     Duration untilExpiry = Duration.ofNanos(hold.expiryNanos - getNowNanos());
-    return untilDeadline.compareTo(untilExpiry) < 0 ? untilDeadline : untilExpiry;
+    return !hold.holdsDeadlines && untilDeadline.compareTo(untilExpiry) < 0
+        ? untilDeadline
+        : untilExpiry;
   }
 
   private long getNowNanos() {

@@ -13,6 +13,8 @@ import dev.anabranch.server.namespace.FailoverPaths;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.server.partition.LagWindows;
+import dev.anabranch.server.partition.OmittedResults;
+import dev.anabranch.server.partition.entry.WorkflowEntry;
 import dev.anabranch.server.partition.store.WorkflowKey;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,7 +112,13 @@ final class PartitionLagWindows implements LagWindows {
   }
 
   @Override
-  public boolean awaitsLosingTail(WorkflowKey key, HistoryTree tree) {
+  public boolean awaitsLosingTail(WorkflowEntry entry) {
+    // No fetched page is stored until salvage has freed some of these bytes.
+    if (entry.getSalvageableBytes() >= OmittedResults.MAX_KEPT_BYTES) {
+      return false;
+    }
+    WorkflowKey key = entry.getKey();
+    HistoryTree tree = entry.getTree();
     // A source of an earlier format cannot answer, and the wait would last for all its workflows.
     if (session.context().directory().getFormatVersion() < FormatVersions.VERSION_5) {
       return false;

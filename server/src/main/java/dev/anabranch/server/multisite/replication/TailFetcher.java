@@ -21,7 +21,10 @@ import org.slf4j.LoggerFactory;
  */
 final class TailFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(TailFetcher.class);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A page that times out on a thin link still occupies it, and is then sent again. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
   private static final int MAX_FETCH_COUNT = 256;
   private static final int MAX_REMEMBERED_COUNT = 16_384;
 

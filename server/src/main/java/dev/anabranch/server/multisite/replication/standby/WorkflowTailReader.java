@@ -15,10 +15,14 @@ import java.util.List;
 final class WorkflowTailReader {
   private static final int MAX_SCANNED_BYTES = 1 << 20;
 
+  /** Concurrent pages queue on one connection, ahead of the answers for short tails. */
+  private static final int MAX_PAGE_BYTES = 64 << 10;
+
   private final WorkflowRows rows;
   private final WorkflowTailPage.Builder page = WorkflowTailPage.newBuilder();
   private TransitionId lastId;
   private long scannedBytes;
+  private long pageBytes;
 
   WorkflowTailReader(WorkflowRows rows, TransitionId afterId) {
     this.rows = rows;
@@ -51,9 +55,10 @@ final class WorkflowTailReader {
     if (!RolledBackInputs.listInputs(transition).isEmpty()
         || !Transitions.getCompletedSteps(transition).isEmpty()) {
       page.addTransitions(transition);
+      pageBytes += transition.getSerializedSize();
     }
     scannedBytes += transition.getSerializedSize();
-    return scannedBytes < MAX_SCANNED_BYTES;
+    return scannedBytes < MAX_SCANNED_BYTES && pageBytes < MAX_PAGE_BYTES;
   }
 
   private void requireStored(boolean isStored) {
