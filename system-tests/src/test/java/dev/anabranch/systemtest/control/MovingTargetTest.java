@@ -101,8 +101,10 @@ class MovingTargetTest extends PaymentFixture {
 
   @CartesianTest
   void operationTakesFewRoundTripsWhileItsWorkflowMoves(
-      @CartesianTest.Enum Operation operation, @CartesianTest.Enum Movement movement) {
-    east.startWorker(WorkerOptions.CORE);
+      @CartesianTest.Enum Operation operation,
+      @CartesianTest.Enum Movement movement,
+      @CartesianTest.Enum(names = {"JAVA", "CORE"}) WorkerOptions.Sdk sdk) {
+    startWorker(sdk);
     if (movement != Movement.RESTART) {
       List<Step> cycle =
           List.of(
@@ -133,6 +135,26 @@ class MovingTargetTest extends PaymentFixture {
               case CHANGE_ACTIVITY_OPTIONS, PAUSE_ACTIVITY, UNPAUSE_ACTIVITY, RESET_ACTIVITY ->
                   List.of(Code.OK, Code.NOT_FOUND);
             });
+  }
+
+  /** An activity is pending throughout, while signals add events and workflow tasks. */
+  @CartesianTest
+  void operationOnAPendingActivitySucceedsWhileItsWorkflowMoves(
+      @CartesianTest.Enum(mode = CartesianTest.Enum.Mode.MATCH_ANY, names = ".*ACTIVITY.*")
+          Operation operation,
+      @CartesianTest.Enum(names = {"JAVA", "CORE"}) WorkerOptions.Sdk sdk) {
+    startWorker(sdk);
+    east.getClient().startWorkflow(WORKFLOW_ID, Step.runActivity(Duration.ofSeconds(10)));
+    // While the run is open, each signal-with-start only signals it.
+    restartWorkflow(ROUND_TRIP);
+    String runId = getCurrentRunId(east);
+    long historyLength = describeRun(east, runId).getHistoryLength();
+
+    CompletableFuture<Code> code = sendOperation(operation);
+    restartWorkflow(ROUND_TRIP.multipliedBy(3));
+
+    assertThat(code).isCompletedWithValue(Code.OK);
+    assertThat(describeRun(east, runId).getHistoryLength()).isGreaterThan(historyLength + 40);
   }
 
   @Test
@@ -264,6 +286,10 @@ class MovingTargetTest extends PaymentFixture {
                 .build());
 
     assertThat(scenario.getScheduler().awaitResult(nextTask).getQueriesMap()).hasSize(1);
+  }
+
+  private void startWorker(WorkerOptions.Sdk sdk) {
+    east.startWorker(sdk == WorkerOptions.Sdk.JAVA ? WorkerOptions.JAVA : WorkerOptions.CORE);
   }
 
   private void continueChild() {

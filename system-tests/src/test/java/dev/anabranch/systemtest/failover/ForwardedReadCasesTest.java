@@ -198,6 +198,8 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     scenario.getScheduler().awaitResult(failover);
     if (killsEast && !hasRunId) {
       // Only east knows whether it has started a later run.
+      scenario.runFor(Duration.ofSeconds(5));
+      assertThat(results).noneMatch(CompletableFuture::isDone);
       east.startNodes();
     }
 
