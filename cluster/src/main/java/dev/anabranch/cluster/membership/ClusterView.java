@@ -48,6 +48,7 @@ final class ClusterView implements Topology {
   private final Set<NodeId> contactNodes = new ConcurrentSkipListSet<>();
   private final Set<String> abandonedSites = new ConcurrentSkipListSet<>();
   private volatile SiteState state;
+  private volatile boolean hasSiteState;
   private volatile ImmutableMap<String, List<NodeId>> nodesBySite;
   private volatile List<NodeId> reportedLiveNodes;
   private volatile List<NodeId> liveNodes;
@@ -153,8 +154,12 @@ final class ClusterView implements Topology {
     return replicaStatuses.get(group);
   }
 
-  /** Returns the address of {@code node} in the site state, or an empty string. */
+  /** Returns the address that {@code node} has registered, or an empty string. */
   String getPeerAddress(NodeId node) {
+    if (!hasSiteState) {
+      // The initial state has this node's configured addresses, which can be those of proxies.
+      return "";
+    }
     SiteState current = state;
     Stream<Member> members =
         node.site().equals(localSite)
@@ -239,6 +244,7 @@ final class ClusterView implements Topology {
         .forEach(site -> learnAddresses(site.getSite(), site.getMembersList()));
     nodesBySite = listNodesBySite(options, newState);
     state = newState;
+    hasSiteState = true;
   }
 
   void updateFromHeartbeat(HeartbeatResponse response) {

@@ -117,7 +117,7 @@ final class SiteFormation {
           Code.UNAVAILABLE,
           "the nodes %s do not answer; start every node of the site".formatted(silentNodes));
     }
-    SiteState state = view.getState();
+    SiteState state = collectOwnAddresses(answers);
     List<NodeId> founders = view.getNodes(view.getLocalNode().site());
     answers.keySet().retainAll(founders);
     answers
@@ -136,6 +136,24 @@ final class SiteFormation {
                     node -> transport.call(node, MembershipMethods.FOUND_SITE, state, CALL_TIMEOUT))
                 .toList())
         .thenApply(_ -> startResponse(state).setFounded(true).build());
+  }
+
+  /**
+   * Returns the founding state with the address that each member has configured for itself. This
+   * node's address of a peer can be a proxy's, and the peer's registration would look like a move.
+   */
+  private SiteState collectOwnAddresses(Map<NodeId, DescribeSiteResponse> answers) {
+    SiteState.Builder state = view.getState().toBuilder();
+    for (Member.Builder member : state.getMembersBuilderList()) {
+      DescribeSiteResponse answer =
+          answers.get(new NodeId(view.getLocalNode().site(), member.getName()));
+      Member ownMember =
+          answer == null ? null : SiteStates.findMember(answer.getState(), member.getName());
+      if (ownMember != null) {
+        member.setPeerAddress(ownMember.getPeerAddress());
+      }
+    }
+    return state.build();
   }
 
   private static InitSiteResponse.Builder startResponse(SiteState state) {
