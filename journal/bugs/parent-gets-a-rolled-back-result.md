@@ -68,3 +68,8 @@ The target has two signals, and the sender's winning history has one command. `R
 No fix was tried. The target cannot undo the first signal, so it would have to drop the second. A message's ID includes the sender's first run, and the two runs have unrelated IDs.
 Dropping an equal payload from any other run would drop legitimate signals. The target would have to learn that the first run has rolled back, which the last site cannot know before the sender's tail has arrived.
 A second run can send before that.
+
+## A workflow's signal still shares the result's task (open)
+
+An independent tester (a model) saw 8 of 8 Python parents take a signal from another workflow before the child's result that had preceded it, against 4 of 8 before these changes. Only a client's signal has a task position and a hold.
+The next step is to give both to messages between workflows. No fix was coded. `laterSignalOfAWorkflowDoesNotShareTheTaskOfTheResult` is the expected failure.

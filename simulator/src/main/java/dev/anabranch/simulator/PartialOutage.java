@@ -1,5 +1,6 @@
 package dev.anabranch.simulator;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.simulator.client.ApiChannel;
@@ -15,7 +16,9 @@ import dev.anabranch.simulator.scenario.SimulatedSite;
 import dev.anabranch.simulator.worker.Step;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -185,7 +188,7 @@ final class PartialOutage {
     var start =
         requests.createStart(
             workflowId, scenario.getScripts().registerScript(List.of(Step.runActivity())));
-    var failover = requests.createFailover(survivors.getFirst().getName(), true);
+    Deque<SimulatedSite> targets = new ArrayDeque<>(survivors);
     boolean needsOperator = !hasAutomaticFailover && survivors.size() < scenario.getSites().size();
     long deadlineNanos = scenario.getScheduler().getNowNanos() + TIMEOUT.toNanos();
     do {
@@ -198,11 +201,33 @@ final class PartialOutage {
         channel.sendCall(
             WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start, RETRY_INTERVAL);
         if (needsOperator) {
-          channel.sendCall(
-              AdminServiceGrpc.getFailoverNamespaceMethod(), failover, ApiChannel.CALL_TIMEOUT);
+          requestFailover(channel, requests, targets);
         }
       }
     } while (!scenario.tryWaitUntil(RETRY_INTERVAL, () -> isClosed(workflowId)));
+  }
+
+  /**
+   * Like an operator, it gives a target up if the refusal names another site with complete data.
+   */
+  private static void requestFailover(
+      ApiChannel channel, RequestFactory requests, Deque<SimulatedSite> targets) {
+    SimulatedSite target = targets.getFirst();
+    Futures.handleOutcome(
+        channel.call(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            requests.createFailover(target.getName(), true),
+            ApiChannel.CALL_TIMEOUT),
+        (_, failure) -> {
+          if (failure != null
+              && targets.size() > 1
+              && Futures.requireApiException(failure)
+                  .getStatus()
+                  .getMessage()
+                  .contains("Sites with complete data: " + targets.getLast().getName())) {
+            targets.remove(target);
+          }
+        });
   }
 
   private boolean isClosed(String workflowId) {

@@ -170,9 +170,11 @@ final class ReplicaRows {
    * Deletes all rows, and continues from {@code next}. Follows {@link ReplicaLog#discardEntries}.
    *
    * <p>If {@code next} has pages, the file stays for the {@link PageTransfer} to overwrite: it can
-   * have the last intact copy of a page that the leader omits. The checksum rows decide that.
+   * have the last intact copy of a page that the leader omits. The checksum rows decide that, so it
+   * stays only if every page has one. An outdated page of format version 4 could pass otherwise.
    */
   void resetRows(AppliedState next) {
+    boolean keepsPages = next.hasLastPageWrite() && readSnapshot(PageChecksums::isComplete);
     store.write(
         batch -> {
           keySpace.deleteAllRows(batch);
@@ -180,7 +182,7 @@ final class ReplicaRows {
         });
     pageListeners.clear();
     resetLogPosition = log.getLastPosition();
-    if (next.hasLastPageWrite()) {
+    if (keepsPages) {
       pages.failReaders();
     } else {
       pages.queueDeletion(resetLogPosition);

@@ -40,6 +40,7 @@ final class Ledger {
   private final List<Long> latenciesNanos = new ArrayList<>();
   private Duration writeInterval = Duration.ofMillis(40);
   private int valueBytes = 64;
+  private boolean lacksChecksums;
   private int paddingBytes;
   private boolean isWriting = true;
   private long committedSequence;
@@ -77,6 +78,11 @@ final class Ledger {
   }
 
   /** Makes every link write pages too. Call it before the first link. */
+  /** The next write removes the row that says that every page has a checksum. */
+  void markChecksumsIncomplete() {
+    lacksChecksums = true;
+  }
+
   void enablePages() {
     pages = new LedgerPages(this, committedHashes::get);
   }
@@ -159,6 +165,9 @@ final class Ledger {
       writer.addPageWrite(LedgerPages.createWrite(link.hash()));
       if (link.sequence() == 1) {
         PageChecksums.markComplete(writer);
+      }
+      if (lacksChecksums) {
+        writer.delete(new byte[] {PageChecksums.KEY_PREFIX});
       }
     }
     if (paddingBytes > 0) {

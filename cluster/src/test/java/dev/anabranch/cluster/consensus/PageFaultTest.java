@@ -244,6 +244,27 @@ final class PageFaultTest {
         .isEqualTo(ledger.getCommittedSequence());
   }
 
+  /** No checksum row would reject an outdated page that the leader's copy omits. */
+  @Test
+  void copyingPeerKeepsNoPagesThatCanLackChecksums() {
+    ledger.markChecksumsIncomplete();
+    cluster.waitForWrites(600);
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    List<NodeId> followers = NODES.stream().filter(node -> !node.equals(leader)).toList();
+    NodeId holder = followers.getLast();
+    cluster.getMachine(holder).killProcess();
+    int pageIndex = findUnchangedPage(/* writeCount= */ 600);
+    zeroPage(leader, pageIndex);
+    zeroPage(followers.getFirst(), pageIndex);
+
+    cluster.startNode(holder);
+    cluster.getScheduler().runFor(Duration.ofSeconds(60));
+
+    assertThatThrownBy(() -> verifyReplica(leader))
+        .hasMessageContaining("no replica has an intact copy");
+  }
+
   /** The follower returns after the leader has truncated its log, so it copies the state. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

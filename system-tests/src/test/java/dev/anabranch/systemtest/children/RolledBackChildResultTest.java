@@ -219,6 +219,24 @@ class RolledBackChildResultTest extends ThreeSiteFixture {
   @Test
   void laterSignalDoesNotShareTheTaskOfTheResult() {
     completeChildAndSignalParent();
+
+    verifyTaskBetweenResultAndSignal();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a client's signal has a task position and waits for an earlier task",
+      withExceptions = AssertionError.class)
+  void laterSignalOfAWorkflowDoesNotShareTheTaskOfTheResult() {
+    releaseChildWithoutWest(RUN_CHILD, new Step.AwaitSignal("later"));
+    east.getClient().awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+    east.getClient().startWorkflow("sender", new Step.SendSignal(parentId, "later"));
+    scenario.runFor(Duration.ofSeconds(5));
+
+    verifyTaskBetweenResultAndSignal();
+  }
+
+  private void verifyTaskBetweenResultAndSignal() {
     forkParent();
     west.startWorker();
 
