@@ -8,5 +8,5 @@
 | `FinalRefusalInvariant` | A refused signal is applied | It exempted a delivery, but not the re-injection of one |
 | `StoppedWorkflowInvariant` | A signal from before a deletion reopens a run | The operator had delivered it to an open run after that deletion. The run had then completed on the winning branch, without a further stop |
 
-- **Change.** Both follow the input's origin. Only a transition that is its own origin counts as a delivery, and a stop after the delivery still forbids the reopening. The server is unchanged.
+- **Change.** Both follow the input's origin. Only a transition that is its own origin, and that a recorded call can have caused, counts as a delivery. A reviewer (a model) asked for that call. The delivery must open no run, and a stop after the delivery still forbids the reopening. The server is unchanged.
 - **Test.** The seeds pass on d31ec17b with this change. No fixed test covers the two exemptions.

@@ -249,14 +249,8 @@ final class PageFaultTest {
   void copyingPeerKeepsNoPagesThatCanLackChecksums() {
     ledger.markChecksumsIncomplete();
     cluster.waitForWrites(600);
-    stopWrites();
     NodeId leader = ledger.getLastWriter();
-    List<NodeId> followers = NODES.stream().filter(node -> !node.equals(leader)).toList();
-    NodeId holder = followers.getLast();
-    cluster.getMachine(holder).killProcess();
-    int pageIndex = findUnchangedPage(/* writeCount= */ 600);
-    zeroPage(leader, pageIndex);
-    zeroPage(followers.getFirst(), pageIndex);
+    NodeId holder = killOnlyHolderOfAPage(leader);
 
     cluster.startNode(holder);
     cluster.getScheduler().runFor(Duration.ofSeconds(60));
@@ -269,14 +263,8 @@ final class PageFaultTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void copyingPeerKeepsTheOnlyIntactPage(boolean readsDuringCopy) {
-    stopWrites();
     NodeId leader = ledger.getLastWriter();
-    List<NodeId> followers = NODES.stream().filter(node -> !node.equals(leader)).toList();
-    NodeId holder = followers.getLast();
-    cluster.getMachine(holder).killProcess();
-    int pageIndex = findUnchangedPage(/* writeCount= */ 600);
-    zeroPage(leader, pageIndex);
-    zeroPage(followers.getFirst(), pageIndex);
+    NodeId holder = killOnlyHolderOfAPage(leader);
 
     cluster.startNode(holder);
     cluster
@@ -394,6 +382,17 @@ final class PageFaultTest {
                     Arrays.copyOfRange(earlierFile, index * 4096, (index + 1) * 4096)))
         .findFirst()
         .orElseThrow();
+  }
+
+  private NodeId killOnlyHolderOfAPage(NodeId leader) {
+    stopWrites();
+    List<NodeId> followers = NODES.stream().filter(node -> !node.equals(leader)).toList();
+    NodeId holder = followers.getLast();
+    cluster.getMachine(holder).killProcess();
+    int pageIndex = findUnchangedPage(/* writeCount= */ 600);
+    zeroPage(leader, pageIndex);
+    zeroPage(followers.getFirst(), pageIndex);
+    return holder;
   }
 
   private void zeroPage(NodeId node, int pageIndex) {

@@ -130,7 +130,7 @@ final class FinalRefusalInvariant implements Invariant {
   }
 
   /** Only a call with an unknown outcome can take effect after its end. */
-  private static boolean canHaveCaused(CallRecord call, StoredTransition effect) {
+  static boolean canHaveCaused(CallRecord call, StoredTransition effect) {
     return !isRefusal(call)
         && !claimsNoEffect(call)
         && call.startNanos() <= effect.getCommitNanos()

@@ -2,6 +2,9 @@ package dev.anabranch.simulator.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.simulator.client.CallRecord;
 import dev.anabranch.simulator.ledger.StoredTransition;
@@ -15,6 +18,7 @@ import java.util.List;
 final class StoppedWorkflowInvariant implements Invariant {
   private final TransitionLedger ledger;
   private final WriteLog writes;
+  private final ListMultimap<String, CallRecord> deliveriesByInputId = ArrayListMultimap.create();
 
   StoppedWorkflowInvariant(TransitionLedger ledger, WriteLog writes) {
     this.ledger = ledger;
@@ -24,6 +28,9 @@ final class StoppedWorkflowInvariant implements Invariant {
   @Override
   public void observeCall(CallRecord call) {
     DispatchedTask.extractActivities(call, ledger).forEach(this::checkDispatch);
+    if (call.request() instanceof DeliverLateSignalRequest delivery) {
+      deliveriesByInputId.put(delivery.getInputId(), call);
+    }
   }
 
   /** The signal that opens a run is the first input after the run's start. */
@@ -69,6 +76,12 @@ final class StoppedWorkflowInvariant implements Invariant {
                                             .getInputId()
                                             .equals(record.getInput().getInputId())
                                         && each.getInput().getOriginId().equals(origin.getId())))
+            .filter(origin -> origin.getRecords().stream().noneMatch(WriteLog::opensRun))
+            .filter(
+                origin ->
+                    deliveriesByInputId.get(record.getInput().getInputId()).stream()
+                        .anyMatch(
+                            delivery -> FinalRefusalInvariant.canHaveCaused(delivery, origin)))
             .map(StoredTransition::getCommitNanos)
             .orElse(Long.MIN_VALUE);
     for (ClientWrite stop : listStopsBefore(opening)) {
