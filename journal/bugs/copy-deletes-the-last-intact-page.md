@@ -12,6 +12,7 @@
   A query waits for a copying peer as for a silent one. A copy and the scrub do not, because they would wait for themselves.
 - **A regression of that fix,** found by an independent tester (a model). A page of format version 4 has no checksum row. During the upgrade, a follower kept the page of a deleted run with the same workflow ID and length,
   a repair accepted it, and it replaced the intact page on all replicas. The file now stays only if the follower's state had all checksum rows (`copyingPeerKeepsNoPagesThatCanLackChecksums`). Until the backfill ends, a copy deletes it, as in release 0.4.0.
+  A further tester (a model) killed the follower during its copy. The second copy then found no such rows, and deleted the last intact page. The copy's progress now records the decision (`peerKeepsTheOnlyIntactPageThroughAnInterruptedCopy`).
   Comparing a block's last ID with its frames was not chosen: nobody had established that they are equal in all data of 0.4.0.
 - **Test.** `PageFaultTest.copyingPeerKeepsTheOnlyIntactPage`. Both cases failed before.
 - **Cost.** If a page is really lost, its query reports that only once all copies of the group have ended.

@@ -174,11 +174,17 @@ final class ReplicaRows {
    * stays only if every page has one. An outdated page of format version 4 could pass otherwise.
    */
   void resetRows(AppliedState next) {
-    boolean keepsPages = next.hasLastPageWrite() && readSnapshot(PageChecksums::isComplete);
+    boolean keepsPages =
+        next.hasLastPageWrite()
+            && (applied.getTransfer().getKeepsPages() || readSnapshot(PageChecksums::isComplete));
+    AppliedState.Builder base = next.toBuilder();
+    if (next.hasTransfer()) {
+      base.getTransferBuilder().setKeepsPages(keepsPages);
+    }
     store.write(
         batch -> {
           keySpace.deleteAllRows(batch);
-          saveApplied(next, batch);
+          saveApplied(base.build(), batch);
         });
     pageListeners.clear();
     resetLogPosition = log.getLastPosition();
@@ -339,7 +345,8 @@ final class ReplicaRows {
         TransferProgress.newBuilder()
             .setNextKey(chunk.getNextKey())
             .setCopied(chunk.getLast())
-            .setNewestChunkEntry(newestEntry);
+            .setNewestChunkEntry(newestEntry)
+            .setKeepsPages(applied.getTransfer().getKeepsPages());
     store.write(
         batch -> {
           AppliedState.Builder next = applied.toBuilder().setTransfer(progress);

@@ -77,12 +77,12 @@ final class Ledger {
     paddingBytes = byteCount;
   }
 
-  /** Makes every link write pages too. Call it before the first link. */
   /** The next write removes the row that says that every page has a checksum. */
   void markChecksumsIncomplete() {
     lacksChecksums = true;
   }
 
+  /** Makes every link write pages too. Call it before the first link. */
   void enablePages() {
     pages = new LedgerPages(this, committedHashes::get);
   }

@@ -259,6 +259,32 @@ final class PageFaultTest {
         .hasMessageContaining("no replica has an intact copy");
   }
 
+  @Test
+  void peerKeepsTheOnlyIntactPageThroughAnInterruptedCopy() {
+    stopWrites();
+    NodeId leader = ledger.getLastWriter();
+    List<NodeId> followers = NODES.stream().filter(node -> !node.equals(leader)).toList();
+    NodeId holder = followers.getLast();
+    var disk = cluster.getMachine(leader).getDisk();
+    byte[] earlierFile = disk.readFile(PAGE_FILE, 0, LedgerPages.PAGE_COUNT * 4096);
+    cluster.getMachine(holder).killProcess();
+    findUnchangedPage(/* writeCount= */ 600);
+    cluster.startNode(holder);
+    cluster
+        .getScheduler()
+        .runUntil("the copy", () -> cluster.getCounter(holder, STARTED_TRANSFERS) > 0);
+    cluster.getScheduler().runFor(Duration.ofMillis(20));
+    cluster.getMachine(holder).killProcess();
+    int pageIndex = findUnchangedPage(earlierFile, /* writeCount= */ 600);
+    zeroPage(leader, pageIndex);
+    zeroPage(followers.getFirst(), pageIndex);
+
+    cluster.startNode(holder);
+    cluster.getScheduler().runFor(Duration.ofSeconds(60));
+
+    verifyReplica(leader);
+  }
+
   /** The follower returns after the leader has truncated its log, so it copies the state. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -369,7 +395,12 @@ final class PageFaultTest {
 
   private int findUnchangedPage(int writeCount) {
     var disk = cluster.getMachine(ledger.getLastWriter()).getDisk();
-    byte[] earlierFile = disk.readFile(PAGE_FILE, 0, LedgerPages.PAGE_COUNT * 4096);
+    return findUnchangedPage(
+        disk.readFile(PAGE_FILE, 0, LedgerPages.PAGE_COUNT * 4096), writeCount);
+  }
+
+  private int findUnchangedPage(byte[] earlierFile, int writeCount) {
+    var disk = cluster.getMachine(ledger.getLastWriter()).getDisk();
     ledger.setWriting(true);
     cluster.waitForWrites(writeCount);
     stopWrites();

@@ -44,6 +44,30 @@ class ThinLinkTailTest extends PartialTailFixture {
     assertThat(getSignals(central)).contains(signalId);
   }
 
+  /** The fetches of all these tails would take longer than the log, and would delay it. */
+  @Test
+  void largeRollbackUsesTheFirstPartsWithoutFetchingTheRest() {
+    List<String> otherIds = IntStream.range(0, 600).mapToObj(index -> "small-" + index).toList();
+    otherIds.forEach(this::startWithoutWorkers);
+    startWorkflowsAndHoldReplication();
+    otherIds.forEach(workflowId -> east.getClient().signalWorkflow(workflowId, "first"));
+    String firstId = sendSignal(east, "first");
+    sendLargeSignals(random, SIGNAL_COUNT);
+    String lastId = sendSignal(east, "last");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    otherIds.forEach(workflowId -> central.getClient().signalWorkflow(workflowId, "fork"));
+    sendSignal(central, "fork");
+
+    restartEastOnLimitedLink();
+    awaitFirstPart();
+    scenario.runFor(MAX_STEP_WAIT);
+
+    assertThat(getSignals(central)).contains(firstId).doesNotContain(lastId);
+    finishScenario();
+    assertThat(getSignals(central)).contains(lastId);
+  }
+
   @Test
   void heldTimerDoesNotReleaseASignalAheadOfItsStep() {
     startWorkflowsAndHoldReplication();

@@ -43,10 +43,18 @@ final class SignalHolds {
   /** Repeats a failed fetch, and notices that a tail has stalled. */
   private static final Duration TAIL_CHECK_DELAY = Duration.ofSeconds(1);
 
+  /** Bounds the rate of those passes, because a long queue of passes stops the tail itself. */
+  private static final Duration TAIL_CHECK_SPACING = Duration.ofMillis(10);
+
+  private static final int MAX_TAIL_WAIT_COUNT = 64;
+  private static final Duration LARGE_ROLLBACK_IDLE_TIME = Duration.ofSeconds(10);
+
   private final WorkflowStore store;
   private final Consumer<WorkflowKey> passRequester;
   private final Map<WorkflowKey, Hold> holds = new HashMap<>();
   private final Map<WorkflowKey, ScheduledTask> tailChecks = new HashMap<>();
+  private boolean isLargeRollback;
+  private long lastPassNanos;
 
   /** The progress of one workflow. It outlasts a signal, so that the next does not wait again. */
   private static final class Hold {
@@ -79,13 +87,32 @@ final class SignalHolds {
     WorkflowKey key = entry.getKey();
     cancelWakeup(holds.get(key));
     cancelTailCheck(key);
-    if (!store.getLagWindows().awaitsLosingTail(entry)) {
+    if ((recordPassOfLargeRollback() && !entry.hasSalvageableActivity())
+        || !store.getLagWindows().awaitsLosingTail(entry)) {
       return false;
     }
+    Hold hold = holds.get(key);
+    if (hold != null) {
+      // The workflow can use no outcome meanwhile.
+      hold.expiryNanos = getNowNanos() + TASK_TIMEOUT.toNanos();
+    }
+    Duration delay = TAIL_CHECK_DELAY.plus(TAIL_CHECK_SPACING.multipliedBy(tailChecks.size()));
     tailChecks.put(
-        key,
-        store.getSession().getLoop().schedule(TAIL_CHECK_DELAY, () -> passRequester.accept(key)));
+        key, store.getSession().getLoop().schedule(delay, () -> passRequester.accept(key)));
     return true;
+  }
+
+  /**
+   * Returns whether too many workflows have waited for their tails, and passes have run ever since.
+   * A site fetches only a few hundred tails a second, so only a pending outcome then waits for one.
+   */
+  private boolean recordPassOfLargeRollback() {
+    long nowNanos = getNowNanos();
+    isLargeRollback =
+        tailChecks.size() >= MAX_TAIL_WAIT_COUNT
+            || (isLargeRollback && nowNanos - lastPassNanos < LARGE_ROLLBACK_IDLE_TIME.toNanos());
+    lastPassNanos = nowNanos;
+    return isLargeRollback;
   }
 
   /**
