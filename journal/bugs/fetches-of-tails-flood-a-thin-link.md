@@ -29,7 +29,7 @@ With over 8 MiB of lost results, the wait for the next page used up a signal's h
 | --- | --- |
 | Wait only with a pending activity whose outcome has arrived | 90 s on a busy machine. `RandomSignalOrderTest` fails in many seeds, also for one workflow |
 | The others wait for the log, and fetch nothing | At least six cases of `PartialTailTest` and `SalvageByInputTest` fail, because a workflow then waits for its partition's tail. Not measured |
-| The first option, but only once 64 workflows of a partition wait. The repeated passes are spaced by 10 ms | Chosen. The tests of order pass unchanged |
+| The first option, but only once 64 workflows of a partition wait. The repeated passes are spaced by 10 ms | Chosen. The tests of order pass unchanged, and one run on an idle machine took 63 s, with a longest live step of 73 ms |
 
 - **What remains.** The bound narrows the fix: in a large rollback, a signal at the end of a part can get a task without a later input that shared it. No expected failure shows that order.
   `ThinLinkTailTest.largeRollbackUsesTheFirstPartsWithoutFetchingTheRest` shows the bound. Fetching many workflows' tails in one call would remove it.

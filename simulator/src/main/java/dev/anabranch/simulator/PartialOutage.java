@@ -224,7 +224,9 @@ final class PartialOutage {
               && Futures.requireApiException(failure)
                   .getStatus()
                   .getMessage()
-                  .contains("Sites with complete data: " + targets.getLast().getName())) {
+                  .matches(
+                      ".*site %s has restarted, .*Sites with complete data: %s.*"
+                          .formatted(target.getName(), targets.getLast().getName()))) {
             targets.remove(target);
           }
         });
